@@ -6,6 +6,6 @@
 
 **Likely cause.** The leader kept to the smallest limit that it had heard of, though the bans had already outgrown that edge.
 
-**It is still open.** We tried leaving out the limit of an edge that the number of bans had outgrown. The case still failed, so that was undone.
+**It was mended as [bug 913](bug-913-dead-edge-blocks-bans.md).** Before that, we tried leaving out the limit of an edge that the number of bans had outgrown. The case still failed, so that was undone.
 
 **Test.** `tests/known-issues/history/edge-that-cannot-start-blocks-every-ban.py`.

@@ -1,14 +1,17 @@
 //! What an edge can hold under a limit on its memory, such as `ulimit -v`.
 
 use std::path::Path;
+use std::time::Duration;
 use std::{fs, thread};
 
 use rustix::process::{Resource, getrlimit};
-use tidecast_fleet::SpareMemory;
+use tidecast_fleet::{MemoryLimit, SpareMemory};
 use tidecast_wire::catalogue::Catalogue;
 use tidecast_wire::ids::ConsoleId;
+use tidecast_wire::time::Time;
 
 use crate::Stats;
+use crate::context::Context;
 
 /// An edge with few consoles takes this much, and the second for each core, mostly to precode.
 const LEAST: (u64, u64) = (256 << 20, 40 << 20);
@@ -17,6 +20,10 @@ const CONSOLES: (u64, u64) = (1000, 30_000);
 /// The stack of each thread that waits for the disk. A busy edge has dozens, and a limit counts all
 /// of a stack, used or not.
 pub(crate) const STACK_BYTES: usize = 512 << 10;
+/// The addresses that a history must leave for stacks, and for the consoles that one entry names.
+const KEPT_ADDRESSES: u64 = 24 << 20;
+/// How often the crowd and the history learn what the other takes.
+const SHARE_EVERY: Duration = Duration::from_millis(100);
 
 /// The memory that this process may use, if that is limited.
 pub fn limit() -> Option<u64> {
@@ -30,15 +37,55 @@ pub fn least(threads: Option<usize>) -> u64 {
     cores.saturating_mul(LEAST.1).saturating_add(LEAST.0)
 }
 
-/// The memory that an edge has beyond the least, if it or its control group has a limit.
-pub(crate) fn spare(threads: Option<usize>) -> Option<SpareMemory> {
-    let groups = fs::read_to_string("/proc/self/cgroup").unwrap_or_default();
-    let limit = limit().into_iter().chain(group_limit(&groups, "/sys/fs/cgroup".as_ref())).min()?;
-    Some(SpareMemory(limit.saturating_sub(least(threads))))
+/// The limit on an edge, if it or its control group has one.
+pub(crate) fn of_edge(threads: Option<usize>) -> Option<MemoryLimit> {
+    let spare = |limit: u64| SpareMemory(limit.saturating_sub(least(threads)));
+    Some(MemoryLimit {
+        spare: spare(limit().into_iter().chain(own_group_limit()).min()?),
+        // The least is a count of addresses, and a control group counts only the pages that are used.
+        most_borne: limit().map(|limit| spare(limit).most_borne()),
+        left: || {
+            let status = fs::read_to_string("/proc/self/status").unwrap_or_default();
+            let [addresses, data] = [Resource::As, Resource::Data].map(|it| getrlimit(it).current);
+            left(&status, addresses, data, own_group_limit())
+        },
+    })
 }
 
-pub(crate) fn max_connections(spare: SpareMemory) -> u64 {
-    CONSOLES.0 + spare.0 / CONSOLES.1
+/// What a process with this `status` has left under the nearest of its limits.
+fn left(status: &str, addresses: Option<u64>, data: Option<u64>, group: Option<u64>) -> u64 {
+    let under = |(limit, field, kept): (Option<u64>, &str, u64)| {
+        let used = status.lines().find_map(|line| line.strip_prefix(field)?.strip_suffix("kB"))?;
+        Some(limit?.saturating_sub(used.trim().parse::<u64>().ok()? * 1024 + kept))
+    };
+    let limits = [
+        (addresses, "VmSize:", KEPT_ADDRESSES),
+        (data, "VmData:", KEPT_ADDRESSES),
+        (group, "RssAnon:", 0),
+    ];
+    limits.into_iter().filter_map(under).min().unwrap_or(u64::MAX)
+}
+
+/// How many consoles fit beside a history of this footprint.
+pub(crate) fn max_connections(spare: SpareMemory, footprint: u64) -> u64 {
+    CONSOLES.0 + spare.beside(footprint) / CONSOLES.1
+}
+
+/// Keeps the crowd and the history each to what the other leaves of the spare memory. A config that `is_set` to a
+/// number of consoles takes so many all the same.
+pub(crate) async fn keep_shared(context: Context, spare: SpareMemory, is_set: bool) {
+    let Context { fleet, shared, stats, .. } = context;
+    loop {
+        if !is_set {
+            shared.set_room_for(max_connections(spare, fleet.footprint()));
+        }
+        fleet.note_crowd(stats.connections.get().saturating_sub(CONSOLES.0) * CONSOLES.1).await;
+        tokio::time::sleep(SHARE_EVERY).await;
+    }
+}
+
+fn own_group_limit() -> Option<u64> {
+    group_limit(&fs::read_to_string("/proc/self/cgroup").ok()?, "/sys/fs/cgroup".as_ref())
 }
 
 /// The lowest limit of a process's control groups and those above them.
@@ -56,16 +103,21 @@ fn group_limit(groups: &str, root: &Path) -> Option<u64> {
     groups.lines().filter_map(lowest).min()
 }
 
-/// Refuses revocations that would stop some edge during an upgrade, since a leader of 0.5 does not judge room.
+/// Refuses revocations that would stop a running edge during an upgrade, since 0.5 neither judges room as a leader nor
+/// tells a leader of its own.
 pub(crate) fn check_room(
     consoles: &[ConsoleId],
     catalogue: &Catalogue,
     stats: &Stats,
+    now: Time,
 ) -> Result<(), String> {
-    let limits = catalogue.edges.keys().filter_map(|&edge| Some((stats.max_revoked(edge)?, edge)));
-    let Some((most, edge)) = limits.min() else { return Ok(()) };
+    let revoked = catalogue.revoked.len() as u64;
+    let limits = catalogue.edges.keys().filter_map(|&it| Some((stats.max_revoked(it, now)?, it)));
+    let Some((most, edge)) = limits.filter(|(most, _)| revoked <= *most).min() else {
+        return Ok(());
+    };
     let new = consoles.iter().filter(|console| !catalogue.revoked.contains(*console)).count();
-    if new > 0 && (catalogue.revoked.len() + new) as u64 > most {
+    if revoked + new as u64 > most {
         return Err(format!(
             "the limit on edge {edge}'s memory leaves room for {most} revoked consoles, and these \
              would pass that. Raise the limit, and restart that edge"
@@ -77,6 +129,22 @@ pub(crate) fn check_room(
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn each_limit_is_held_against_what_it_counts() {
+        let status = "VmSize:\t  409600 kB\nVmData:\t  204800 kB\nRssAnon:\t   30720 kB\n";
+        let limit = Some(512 << 20);
+        let limits = [(limit, None, None), (None, limit, None), (None, None, limit)];
+        let mib = limits.map(|(addresses, data, group)| left(status, addresses, data, group) >> 20);
+        assert_eq!(mib, [88, 288, 482]);
+    }
+
+    #[test]
+    fn a_crowd_gets_only_what_the_history_leaves() {
+        let footprints = [0, 48 << 20, (48 << 20) + 150_000_000, 1 << 30];
+        let most = footprints.map(|it| max_connections(SpareMemory(300_000_000), it));
+        assert_eq!(most, [11_000, 11_000, 6000, 1000]);
+    }
 
     #[test]
     fn the_lowest_limit_above_a_control_group_counts() {

@@ -101,13 +101,14 @@ async fn serve(
         }
     });
     let store = Store::open(config)?;
-    let memory = crate::memory::spare(config.threads);
+    let memory = crate::memory::of_edge(config.threads);
     let (fleet, inbox) = Fleet::start_within(config, memory).await?;
     let stats = Arc::new(Stats::default());
-    stats.set_max_revoked(config.id, memory.map(|it| it.max_revoked() as u64));
+    stats.set_max_revoked(config.id, memory.and_then(|it| Some(it.most_borne? as u64)), None);
     traffic::load(&config.data_dir, &stats);
     tokio::spawn(traffic::keep_saved(config.data_dir.as_path().into(), stats.clone()));
-    let most = memory.map_or(u64::MAX, crate::memory::max_connections).min(MAX_CONNECTIONS.into());
+    let most = memory.map_or(u64::MAX, |it| crate::memory::max_connections(it.spare, 0));
+    let most = most.min(MAX_CONNECTIONS.into());
     let connections = config.max_connections.map_or(most, u64::from);
     if config.max_connections.is_none() && most < MAX_CONNECTIONS.into() {
         tracing::info!(consoles = most, "the limit on its memory leaves room for only so many");
@@ -119,6 +120,10 @@ async fn serve(
     let (fingerprints, stop) = Default::default();
     let context = Context { fleet, store, fingerprints, shared, stats, draining, stop };
     let Context { fleet, store, stats, draining, shared, .. } = context.clone();
+    if let Some(memory) = memory {
+        let is_set = config.max_connections.is_some();
+        tokio::spawn(crate::memory::keep_shared(context.clone(), memory.spare, is_set));
+    }
 
     let (_tunnels, mut threads) = start_shards(config, sockets, &context)?;
     threads.extend(start_senders(config, sockets, &context, inbox.datagrams)?);

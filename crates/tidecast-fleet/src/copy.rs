@@ -16,10 +16,10 @@ use serde::{Deserialize, Serialize};
 use tidecast_trust::ArchiveKey;
 
 use crate::error::Error;
-use crate::history::chain::Chain;
+use crate::history::chain::{Chain, page};
 use crate::history::edit::Edit;
 use crate::history::entry::{ArchiveId, Place, Stamp};
-use crate::history::memory::SpareMemory;
+use crate::history::memory::MemoryLimit;
 use crate::history::seal::Flaw;
 use crate::number_file;
 
@@ -83,7 +83,7 @@ impl CopyBytes {
     pub(crate) fn parse_within(
         mut self,
         key: &ArchiveKey,
-        memory: Option<SpareMemory>,
+        memory: Option<MemoryLimit>,
     ) -> Option<(Chain, Notes, bool)> {
         let (mut chain, mut is_damaged) = (Chain::new(key).within(memory), false);
         let (expected, mut taken) = (self.synced.unwrap_or(self.history.len() as u64), 0);
@@ -112,15 +112,17 @@ impl CopyBytes {
 }
 
 impl CopyWrite {
-    /// Makes a file that has the first `kept` entries of a chain hold all of it.
-    pub(crate) fn of(chain: &Chain, kept: u64) -> Self {
+    /// Adds about so many bytes at `most` to a file that has the first `kept` entries of a chain. It comes with the last
+    /// slot that the file then has.
+    pub(crate) fn of(chain: &Chain, kept: u64, most: usize) -> (Self, u64) {
         let offset = chain.after(0).take(kept as usize).map(|it| 4 + it.len() as u64).sum();
-        let mut entries = Vec::with_capacity(chain.after(kept).map(|it| 4 + it.len()).sum());
-        for sealed in chain.after(kept) {
+        let added = page(chain.after(kept), most);
+        let mut entries = Vec::with_capacity(added.iter().map(|it| 4 + it.len()).sum());
+        for sealed in &added {
             entries.put_u32(sealed.len() as u32);
-            entries.put(sealed);
+            entries.put_slice(sealed);
         }
-        Self { notes: None, offset, entries }
+        (Self { notes: None, offset, entries }, kept + added.len() as u64)
     }
 }
 
@@ -153,7 +155,7 @@ impl LocalCopy {
 
     /// Syncs the entries of a chain that follow the first `kept`, which the copy must have already.
     pub fn save(&mut self, chain: &Chain, kept: u64) -> Result<(), Error> {
-        let written = self.write_entries(&CopyWrite::of(chain, kept));
+        let written = self.write_entries(&CopyWrite::of(chain, kept, usize::MAX).0);
         written.map_err(|cause| disk_error(&self.folder, &cause))
     }
 

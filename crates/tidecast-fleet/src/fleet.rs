@@ -21,12 +21,12 @@ use crate::error::{Error, Rejection};
 use crate::history::command::Command;
 use crate::history::edit::Edit;
 use crate::history::entry::{ArchiveId, Place, Stamp};
-use crate::history::memory::SpareMemory;
+use crate::history::memory::MemoryLimit;
 use crate::history::roster::Members;
 use crate::history::state::State;
-use crate::node::{CALL_TIMEOUT, Call, Node, Outcome, Position, Standing, TICK};
+use crate::node::{CALL_TIMEOUT, Call, Input, Node, Outcome, Position, Standing, TICK};
 use crate::outlook::Outlook;
-use crate::runtime::handle::{Running, View};
+use crate::runtime::handle::{Event, Running, View};
 use crate::runtime::thread;
 use crate::status::FleetStatus;
 use crate::transport::certificates;
@@ -58,7 +58,7 @@ impl Fleet {
     /// As [`Self::start`], for an edge whose memory is limited.
     pub async fn start_within(
         config: &EdgeConfig,
-        memory: Option<SpareMemory>,
+        memory: Option<MemoryLimit>,
     ) -> Result<(Self, Inbox), Error> {
         let (stop, stopping) = watch::channel(false);
         let (node, inbox) = thread::spawn(config.clone(), memory, stopping).await?;
@@ -66,9 +66,19 @@ impl Fleet {
     }
 
     /// Resolves if the node stops because the history has outgrown that `memory`.
-    pub async fn outgrown(&self, memory: Option<SpareMemory>) -> Option<Error> {
-        let (most, mut view) = (memory?.max_revoked(), self.node.view.clone());
+    pub async fn outgrown(&self, memory: Option<MemoryLimit>) -> Option<Error> {
+        let (most, mut view) = (memory?.spare.max_revoked(), self.node.view.clone());
         view.wait_for(|view| view.is_outgrown).await.ok().map(|_| Error::NoRoom(most))
+    }
+
+    /// About how many bytes of memory the history can take.
+    pub fn footprint(&self) -> u64 {
+        self.node.view.borrow().footprint
+    }
+
+    /// Says how many bytes of its spare memory this edge's consoles take, so that the leader leaves them those.
+    pub async fn note_crowd(&self, bytes: u64) {
+        self.node.events.send(Event::Input(Input::Crowd(bytes))).await.ok();
     }
 
     /// What the fleet has agreed on. It is empty until this edge has caught up with a leader.

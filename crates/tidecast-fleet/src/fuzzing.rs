@@ -31,7 +31,8 @@ pub fn datagrams(arrivals: Vec<(u32, Vec<u8>)>) {
 /// Reads bytes as messages between edges, as an edit and as entries, and acts on what they hold.
 pub fn messages(bytes: &[u8]) {
     let mut chain = sample_chain();
-    let (mut node, mut host) = (node_from(CopyWrite::of(&chain, 0).entries), Alone::default());
+    let (mut node, mut host) =
+        (node_from(CopyWrite::of(&chain, 0, usize::MAX).0.entries), Alone::default());
     for mut message in recode::<Vec<Message>>(bytes).unwrap_or_default() {
         if let Message::Group(group, _) = &mut message {
             *group = chain.state().group;
@@ -59,7 +60,7 @@ fn recode<T: Serialize + DeserializeOwned>(bytes: &[u8]) -> Option<T> {
 
 /// The file of a local copy, with each common kind of entry.
 pub fn sample_copy() -> Vec<u8> {
-    CopyWrite::of(&sample_chain(), 0).entries
+    CopyWrite::of(&sample_chain(), 0, usize::MAX).0.entries
 }
 
 /// An edge starts from any damaged form of that file, with only entries that it held. Returns how many.

@@ -16,6 +16,11 @@ use crate::base::lock::lock;
 use crate::census::Census;
 use crate::links::{LinkStatus, LiveLinks, OutcomeCounter, Outcomes, Relays, SavedOutcomes};
 
+/// An edge that has been silent for this long no longer holds the fleet to its limit on memory.
+const GONE_AFTER: Duration = Duration::from_secs(30);
+
+type Heard = (Option<u64>, Option<Time>);
+
 /// Whether a figure only rises.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Kind {
@@ -37,8 +42,8 @@ macro_rules! stats {
             pub admissions: Admissions,
             /// The consoles that are being served each title, by its number.
             downloads: Mutex<BTreeMap<u32, u64>>,
-            /// For each edge whose memory is limited, as it last said.
-            max_revoked: Mutex<BTreeMap<EdgeId, Option<u64>>>,
+            /// For each edge whose memory is limited, as it last said, and when.
+            max_revoked: Mutex<BTreeMap<EdgeId, Heard>>,
             outcomes: Mutex<OutcomeCounter>,
             refusals_by_reason: Mutex<BTreeMap<String, u64>>,
             /// How its own consoles are getting on.
@@ -173,14 +178,15 @@ impl Stats {
         self.outcome_counter().earlier = outcomes;
     }
 
-    /// How many revoked consoles fit in an edge's memory, if that is known to be limited.
-    pub fn max_revoked(&self, edge: EdgeId) -> Option<u64> {
-        *lock(&self.max_revoked).get(&edge)?
+    /// How many revoked consoles fit in an edge's memory, if that is known to be limited and the edge is not gone.
+    pub fn max_revoked(&self, edge: EdgeId, now: Time) -> Option<u64> {
+        let (most, heard) = *lock(&self.max_revoked).get(&edge)?;
+        most.filter(|_| heard.is_none_or(|heard| now < heard + GONE_AFTER))
     }
 
-    /// Notes that limit. An edge's heartbeats tell the others its own.
-    pub fn set_max_revoked(&self, edge: EdgeId, most: Option<u64>) {
-        lock(&self.max_revoked).insert(edge, most);
+    /// Notes that limit, and when it was `heard` if it is another edge's. Heartbeats tell the others of this one's.
+    pub fn set_max_revoked(&self, edge: EdgeId, most: Option<u64>, heard: Option<Time>) {
+        lock(&self.max_revoked).insert(edge, (most, heard));
     }
 
     pub(crate) fn outcome_counter(&self) -> MutexGuard<'_, OutcomeCounter> {

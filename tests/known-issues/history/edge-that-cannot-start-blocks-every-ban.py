@@ -2,10 +2,12 @@
 """One edge that fails to start under too low a limit on memory makes the healthy majority refuse every ban.
 
 1. Three edges with no limit have 30,000 revoked consoles.
-2. One is restarted under a limit that has room for 24,194, and exits. (CONTROL=1 only stops it.)
+2. One is restarted under a limit that has room for 24,194, and may exit. (CONTROL=1 only stops it.)
 3. Revoke one console.
 
 Expected: the majority revokes it, as 0.5 does. The refusal protects nothing, since that edge is past its limit already.
+
+It must pass.
 """
 
 import signal
@@ -27,7 +29,7 @@ def case(lab):
         until(lambda: lab.edges[2].poll() is not None, 20)
         say(log_end(2))
     time.sleep(25)
-    need(lab.gets("game"), "the majority does not serve")
+    need(until(lambda: lab.gets("game"), 60), "the majority does not serve")
     result = lab.run("revoke", "--fleet", "fleet", "cheat")
     lab.run("status", "--fleet", "fleet")
     return lab.gets("game", console="cheat"), f"revoke exited {result.code}"

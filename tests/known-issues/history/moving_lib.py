@@ -234,6 +234,18 @@ class Lab:
         )
         return result.code == 0 and copy.read_bytes() == Path(f"{name}.bin").read_bytes()
 
+    def repeat_list(self, times):
+        """Has an edge of 0.5 store the same 16,000 long identities so many times."""
+        write_list("list", 16_000, width=120)
+        history = Path("host-0/data/history")
+        size, jobs = history.stat().st_size, []
+        for _ in range(times):
+            size += 16_000 * 125
+            jobs.append(self.spawn("revoke", "--fleet", "fleet", "--literal", "--file", "list"))
+            need(until(lambda: history.stat().st_size >= size, 90), "a list was not taken")
+        for job in jobs:
+            self.finish(job, quiet=True, timeout=300)
+
     def back_up(self, *folders):
         """Takes a snapshot. The edges are paused for the moment that this takes."""
         until(lambda: all(len(title["held_by"]) == len(self.edges) for title in self.status()["titles"]), 10)

@@ -3,17 +3,19 @@
 
 TIDECAST_0_5 names the old program.
 
-1. An edge of 0.5 with a `ulimit -v` has 24 builds. The same long list is revoked 14 times (CONTROL=1: twice).
+1. An edge of 0.5 with a `ulimit -v` has 32 builds. The same long list is revoked 14 times (CONTROL=1: twice).
 2. It is upgraded, and nobody runs a command.
 
 Expected: the archive gains an entry only for a change, so it stops growing.
+
+It must pass.
 """
 
 import os
 import time
 from pathlib import Path
 
-from moving_lib import CONTROL, LIMITED, main, need, until, write_list
+from moving_lib import CONTROL, LIMITED, main, need
 
 
 def case(lab):
@@ -22,19 +24,10 @@ def case(lab):
     lab.wrappers[0] = LIMITED
     lab.bring_up(0)
     os.mkdir("build")
-    for n in range(24):
+    for n in range(32):
         Path("build/data").write_bytes(os.urandom(2000))
         lab.must("publish", "--fleet", "fleet", "build", "--name", f"game-{n}", "--unchecked", quiet=True)
-    write_list("list", 16_000, width=120)
-
-    def size():
-        return Path("host-0/data/history").stat().st_size
-
-    for _ in range(2 if CONTROL else 14):
-        before = size()
-        job = lab.spawn("revoke", "--fleet", "fleet", "--literal", "--file", "list")
-        need(until(lambda: size() > before + 1e6, 30), "a list was not taken")
-    need(lab.finish(job, quiet=True).code == 0, "a list was refused")
+    lab.repeat_list(2 if CONTROL else 14)
     lab.program = new
     lab.reinstall_in_turn(0)
     time.sleep(12)

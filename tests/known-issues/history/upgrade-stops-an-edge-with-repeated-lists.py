@@ -6,13 +6,15 @@
 3. It is restarted with 0.5 and serves. Then it is upgraded.
 
 Expected (B20, and the changelog's "Edges can be upgraded one at a time"): it serves.
+
+It must pass.
 """
 
 import os
 import signal
 from pathlib import Path
 
-from moving_lib import CONTROL, LIMITED, log_end, main, need, say, until, write_list
+from moving_lib import CONTROL, LIMITED, log_end, main, need, say, until
 
 
 def case(lab):
@@ -21,19 +23,13 @@ def case(lab):
     lab.wrappers[0] = LIMITED
     lab.bring_up(0)
     lab.publish("game")
-    write_list("list", 16_000, width=120)
-    jobs = []
-    for _ in range(4 if CONTROL else 24):
-        size = Path("host-0/data/history").stat().st_size
-        jobs.append(lab.spawn("revoke", "--fleet", "fleet", "--literal", "--file", "list"))
-        need(until(lambda: Path("host-0/data/history").stat().st_size > size + 1e6, 30), "a list was not taken")
-    need(all(lab.finish(job, quiet=True).code == 0 for job in jobs), "a list was refused")
+    lab.repeat_list(4 if CONTROL else 24)
     lab.reinstall_in_turn(0)
-    need(lab.gets("game"), "0.5 does not serve")
+    need(until(lambda: lab.gets("game"), 60), "0.5 does not serve")
     say(f"0.5 serves with a history of {Path('host-0/data/history').stat().st_size} bytes")
     lab.stop(how=signal.SIGTERM)
     lab.start(0, program=new)
-    return not (lab.is_ready(seconds=15) and lab.gets("game")), log_end(0)
+    return not until(lambda: lab.gets("game"), 60), log_end(0)
 
 
 main(case)

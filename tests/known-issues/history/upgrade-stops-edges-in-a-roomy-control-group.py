@@ -6,6 +6,8 @@
 2. It is upgraded.
 
 Expected (B20, which refuses a start only under a `ulimit`, and "Edges can be upgraded one at a time"): it serves.
+
+It must pass.
 """
 
 import os
@@ -31,12 +33,12 @@ def case(lab):
     lab.publish("game")
     write_list("list", 10_000 if CONTROL else 30_000)
     lab.must("revoke", "--fleet", "fleet", "--literal", "--file", "list", quiet=True)
-    need(lab.gets("game"), "0.5 does not serve")
+    need(until(lambda: lab.gets("game"), 60), "0.5 does not serve")
     say(re.search("VmHWM.*", Path(f"/proc/{lab.edges[0].pid}/status").read_text())[0])
     lab.stop(how=signal.SIGTERM)
     lab.start(0, program=new)
     until(lambda: lab.edges[0].poll() is not None, 12)
-    return not lab.gets("game"), log_end(0)
+    return not until(lambda: lab.gets("game"), 60), log_end(0)
 
 
 main(case)

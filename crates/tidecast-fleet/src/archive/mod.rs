@@ -11,17 +11,17 @@ mod succession;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use bytes::Bytes;
 use futures_util::future::{try_join, try_join_all, try_join3};
+use futures_util::stream::FuturesOrdered;
 use futures_util::{FutureExt, StreamExt, TryStreamExt, stream};
 use tidecast_archive::{Created, Store};
 use tidecast_trust::ArchiveKey;
 
 use crate::history::chain::{BadEntry, Chain, page};
 use crate::history::entry::{ArchiveId, Place, entry_name};
-use crate::history::memory::{SpareMemory, footprint};
+use crate::history::memory::MemoryLimit;
 use crate::history::seal::{Flaw, Seal};
 
 /// Objects that are read or written at once.
@@ -44,7 +44,7 @@ const LISTED_TOGETHER: usize = 900;
 pub struct Archive {
     store: Arc<dyn Store>,
     seal: Seal,
-    memory: Option<SpareMemory>,
+    memory: Option<MemoryLimit>,
 }
 
 /// An archive's word of its successor.
@@ -187,7 +187,7 @@ impl Archive {
     }
 
     /// Has it give up a read that would outgrow an edge's memory.
-    pub(crate) fn within(self, memory: Option<SpareMemory>) -> Self {
+    pub(crate) fn within(self, memory: Option<MemoryLimit>) -> Self {
         Self { memory, ..self }
     }
 
@@ -433,28 +433,27 @@ impl Archive {
     }
 
     async fn get_all(&self, slots: Vec<u64>, fetched: &Fetched) -> Result<Entries, ArchiveError> {
-        let total = AtomicU64::new(0);
-        let outgrows = |bytes: u64| {
-            let total = total.fetch_add(bytes, Relaxed) + bytes;
-            self.memory.is_some_and(|memory| footprint(total, 0) > memory.limit())
-        };
         let get = async |slot| match self.get(&entry_name(slot), fetched).await? {
-            Some(sealed) if outgrows(sealed.len() as u64) => {
-                Err(BadEntry { slot, flaw: Flaw::NoRoom }.into())
-            }
             Some(sealed) => Ok(self.unpack(slot, sealed)),
             None => Err(ArchiveError::from(BadEntry { slot, flaw: Flaw::Missing })),
         };
-        let gets = Vec::from_iter(slots.into_iter().map(&get));
-        let objects: Vec<Entries> = stream::iter(gets).buffered(AT_ONCE).try_collect().await?;
-        let mut entries = Entries::new();
-        for object in objects {
+        let (mut slots, mut gets) = (slots.into_iter(), FuturesOrdered::new());
+        let (mut entries, mut bytes) = (Entries::new(), 0);
+        loop {
+            // An object's size is known only once it is here, so no more are asked for than would fit.
+            let fit = self.memory.map_or(u64::MAX, |it| (it.left)() / BATCH_BYTES as u64);
+            let at_once = fit.clamp((bytes < BATCH_BYTES).into(), AT_ONCE as u64) as usize;
+            for slot in slots.by_ref().take(at_once.saturating_sub(gets.len())) {
+                gets.push_back(get(slot));
+            }
+            let Some(object) = gets.try_next().await? else { break };
+            bytes += object.iter().map(|it| it.1.len()).sum::<usize>();
             // One that lies within a batch is a late put.
             if object.first().map(|it| it.0) > entries.last().map(|it| it.0) {
                 entries.extend(object);
             }
         }
-        Ok(entries)
+        slots.next().map_or(Ok(entries), |slot| Err(BadEntry { slot, flaw: Flaw::NoRoom }.into()))
     }
 }
 

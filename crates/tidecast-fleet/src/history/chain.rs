@@ -12,7 +12,7 @@ use super::entry::{
     Appendix, ArchiveId, Body, Entry, Genesis, Place, Repeats, Verdict, entry_name,
 };
 use super::lists::RestOfList;
-use super::memory::{SpareMemory, consoles_in_genesis, footprint};
+use super::memory::{MemoryLimit, consoles_in_genesis, fits, footprint};
 use super::seal::{self, Flaw, Seal};
 use super::state::State;
 use super::unfinished::Unfinished;
@@ -21,6 +21,10 @@ use crate::error::Rejection;
 
 /// A page takes no further entry that would bring it over this size.
 const PAGE_BYTES: usize = 1 << 20;
+/// A limited edge measures its memory each time that its entries have grown by this much.
+const MEASURE_EVERY: u64 = 64 << 10;
+/// What a console of the first entry takes beside the bytes of its name.
+const BESIDE_A_NAME: u64 = 80;
 
 /// A fleet's history from entry 1 on.
 #[derive(Clone)]
@@ -33,7 +37,7 @@ pub struct Chain {
     lists: Unfinished,
     /// The size of its entries.
     bytes: u64,
-    memory: Option<SpareMemory>,
+    memory: Option<MemoryLimit>,
 }
 
 /// An entry that can't be added to a chain.
@@ -70,7 +74,7 @@ impl Chain {
     }
 
     /// Has it refuse any entry that would outgrow an edge's memory.
-    pub(crate) fn within(self, memory: Option<SpareMemory>) -> Self {
+    pub(crate) fn within(self, memory: Option<MemoryLimit>) -> Self {
         Self { memory, ..self }
     }
 
@@ -163,6 +167,10 @@ impl Chain {
 
     pub(crate) fn bytes(&self) -> u64 {
         self.bytes
+    }
+
+    pub(crate) fn footprint(&self) -> u64 {
+        footprint(self.bytes, self.state.consoles())
     }
 
     /// Panics if it has no such slot.
@@ -272,14 +280,18 @@ impl Chain {
         })
     }
 
-    /// Only the first entry can name so many consoles that they must be counted before it is read.
+    /// An entry is copied as it is decrypted, and again as it is read. Only the first can name so many consoles that
+    /// they must be counted too.
     fn check_room(&self, next: &[u8]) -> Result<(), Flaw> {
-        let Some(memory) = self.memory else { return Ok(()) };
-        let check = |consoles| {
-            let fits = footprint(self.bytes + next.len() as u64, consoles) <= memory.limit();
-            if fits { Ok(()) } else { Err(Flaw::NoRoom) }
+        let length = next.len() as u64;
+        if self.memory.is_none() || self.bytes % MEASURE_EVERY + length < MEASURE_EVERY {
+            return Ok(());
+        }
+        let check = |consoles: usize| {
+            let bytes = 2 * length + BESIDE_A_NAME * consoles as u64;
+            fits(self.memory, bytes).then_some(()).ok_or(Flaw::NoRoom)
         };
-        check(self.state.consoles())?;
+        check(0)?;
         match self.entries.is_empty() {
             true => check(consoles_in_genesis(&self.seal.decrypt(&entry_name(1), next)?)),
             false => Ok(()),

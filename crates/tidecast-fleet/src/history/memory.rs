@@ -1,4 +1,7 @@
 //! How much of a history fits in an edge whose memory is limited.
+//!
+//! The leader refuses edits by a cautious estimate, [`SpareMemory`]. A history can pass that all the same, as after an
+//! upgrade or a seeding, so an edge does not stop for it. It stops at its [`MemoryLimit`].
 
 use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
@@ -7,7 +10,9 @@ use crate::codec;
 
 /// The least memory in which an edge runs has room for so many revoked consoles, and each further one needs so many bytes.
 const REVOKED: (u64, u64) = (20_000, 1000);
-/// It has this much for a history's footprint. The leader keeps to that, and an edge can bear as much again.
+/// The same with no margin.
+const REVOKED_AT_WORST: (u64, u64) = (80_000, 500);
+/// The least memory has this much for a history's footprint.
 const LEAST_FOOTPRINT: u64 = 48 << 20;
 /// What a console takes among the revoked, and again in the guard.
 const CONSOLE_BYTES: u64 = 300;
@@ -17,20 +22,54 @@ const CONSOLE_BYTES: u64 = 300;
 pub struct SpareMemory(pub u64);
 
 impl SpareMemory {
-    /// How many consoles may be revoked at once.
+    /// How many consoles may be revoked by lists.
     pub fn max_revoked(self) -> usize {
-        (REVOKED.0 + self.0 / REVOKED.1).try_into().unwrap_or(usize::MAX)
+        self.count(REVOKED)
     }
 
-    /// The footprint past which the leader takes no large edit.
+    /// How many it can bear. That is over twice as many, since a seeding joins the bans of two histories.
+    pub fn most_borne(self) -> usize {
+        self.count(REVOKED_AT_WORST)
+    }
+
+    /// What a history of this footprint leaves for the edge's crowd.
+    pub fn beside(self, footprint: u64) -> u64 {
+        self.budget().saturating_sub(footprint).min(self.0)
+    }
+
+    /// The footprint past which the leader takes no large edit, if the edge has no crowd.
     pub(crate) fn budget(self) -> u64 {
         self.0.saturating_add(LEAST_FOOTPRINT)
     }
 
-    /// The footprint past which the edge takes no entry, and stops.
-    pub(crate) fn limit(self) -> u64 {
-        self.budget().saturating_add(LEAST_FOOTPRINT)
+    fn count(self, (least, bytes_each): (u64, u64)) -> usize {
+        (least + self.0 / bytes_each).try_into().unwrap_or(usize::MAX)
     }
+}
+
+/// The limit on this edge's own memory.
+#[derive(Clone, Copy, Debug)]
+pub struct MemoryLimit {
+    /// What it tells the leader.
+    pub spare: SpareMemory,
+    /// With more revoked consoles than this, its other work could abort it.
+    pub most_borne: Option<usize>,
+    /// Measures how many more bytes the process can take.
+    pub left: fn() -> u64,
+}
+
+#[cfg(test)]
+impl MemoryLimit {
+    /// The least `ulimit`, of which 16 MiB are always left.
+    pub(crate) fn least() -> Self {
+        let spare = SpareMemory(0);
+        Self { spare, most_borne: Some(spare.most_borne()), left: || 16 << 20 }
+    }
+}
+
+/// Whether the process can take so many more bytes now.
+pub(crate) fn fits(limit: Option<MemoryLimit>, bytes: u64) -> bool {
+    limit.is_none_or(|limit| bytes <= (limit.left)())
 }
 
 /// The memory that a history takes. Its entries count twice, as they are copied to be synced or compared.

@@ -7,7 +7,7 @@ use super::edit::Edit;
 use super::entry::{Appendix, ArchiveId, Body, Genesis, Start, Verdict, entry_name};
 use super::guard::Subject;
 use super::lists::RestOfList;
-use super::memory::SpareMemory;
+use super::memory::MemoryLimit;
 use super::seal::Flaw;
 
 fn begin(key: u8) -> Chain {
@@ -145,7 +145,7 @@ fn a_first_entry_that_would_outgrow_an_edge_is_not_read() {
     for (count, flaw) in [(1000, None), (300_000, Some(Flaw::NoRoom))] {
         let (key, revoked) = (ArchiveKey::new([1; 32]), consoles(0..count).into_iter().collect());
         let whole = Chain::begin(&key, Genesis { revoked, ..Genesis::default() }, [0; 12]);
-        let mut small = Chain::new(&key).within(Some(SpareMemory(0)));
+        let mut small = Chain::new(&key).within(Some(MemoryLimit::least()));
         assert_eq!(small.push(whole.sealed(1).clone()).err().map(|it| it.flaw), flaw);
     }
 }

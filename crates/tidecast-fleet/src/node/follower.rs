@@ -131,7 +131,7 @@ impl Node {
             archive,
             time: None,
             floor: None,
-            room: self.room,
+            room: self.room.into(),
         };
         if let Some(following) = member.following.as_mut().filter(|it| it.leader == to) {
             following.told = Some(holds);

@@ -8,7 +8,7 @@ use tidecast_wire::ids::EdgeId;
 use tidecast_wire::time::{FleetTime, Time};
 
 use super::call::{Answer, Call};
-use super::message::{Message, Room};
+use super::message::Message;
 use crate::archive::{ArchiveError, ArchiveReply, ArchiveRequest};
 use crate::clock::Era;
 use crate::copy::CopyWrite;
@@ -65,8 +65,10 @@ pub enum Input {
     Archive(Result<ArchiveReply, ArchiveError>),
     /// The application wants something, under a number of its choice.
     Call(u64, Call),
-    /// The edge has measured its room.
-    Room(Room),
+    /// The local copy can grow by so many bytes, if that is known.
+    DiskRoom(Option<u64>),
+    /// The edge's consoles take so many bytes of its spare memory.
+    Crowd(u64),
     /// The edge is about to stop, so another should lead.
     Stopping,
 }

@@ -143,7 +143,7 @@ impl Node {
             archive,
             time: None,
             floor: None,
-            room: self.room,
+            room: self.room.into(),
         });
         own.heard = Some(now);
         own.bore_out = self.clock.at(now).map_or(0, |_| round);

@@ -90,7 +90,7 @@ pub struct Ack {
     /// What it has counted since it heard of the era, if it has no time to give.
     pub floor: Option<(Era, FleetTime)>,
     #[serde(default)]
-    pub room: Room,
+    pub room: Box<Room>,
 }
 
 /// What an edge has for the history, where that is limited.
@@ -98,6 +98,10 @@ pub struct Ack {
 pub struct Room {
     /// Its memory.
     pub memory: Option<SpareMemory>,
+    /// The bytes of that which its consoles take.
+    pub crowd: u64,
+    /// Whether it has yet to show that the history fits in that.
+    pub is_starting: bool,
     /// The bytes by which its local copy can grow.
     pub disk: Option<u64>,
 }

@@ -38,7 +38,8 @@ pub use self::call::{Answer, CALL_TIMEOUT, Call, Outcome, Position, Standing};
 use self::host::within;
 pub use self::host::{Host, Input, Rule};
 use self::message::GroupMessage;
-pub use self::message::{Message, Room};
+pub use self::message::Message;
+use self::message::Room;
 pub use self::state::Node;
 use self::state::archive_client::ArchiveClient;
 use self::state::calls::Calls;
@@ -52,6 +53,7 @@ pub use crate::clock::Era;
 use crate::copy::Notes;
 pub use crate::copy::{CopyBytes, CopyWrite};
 use crate::history::chain::Chain;
+use crate::history::memory::MemoryLimit;
 use crate::history::roster::Edge;
 
 /// How often a node must be given [`Input::Tick`].
@@ -62,13 +64,13 @@ const LEADERLESS_AFTER: Duration = Duration::from_millis(1500);
 impl Node {
     /// A node that starts from what its local copy holds, however old that is.
     pub fn new(id: EdgeId, key: &ArchiveKey, copy: CopyBytes) -> Self {
-        Self::from_copy(id, copy.parse(key), Room::default())
+        Self::from_copy(id, copy.parse(key), (None, None))
     }
 
     pub(crate) fn from_copy(
         id: EdgeId,
         (chain, mut notes, has_lost_entries): (Chain, Notes, bool),
-        room: Room,
+        (memory, disk): (Option<MemoryLimit>, Option<u64>),
     ) -> Self {
         notes.archive = notes.archive.max(chain.archive());
         Self {
@@ -89,7 +91,8 @@ impl Node {
             calls: Calls::default(),
             fetched_at: None,
             unreadable: None,
-            room,
+            room: Room { memory: memory.map(|it| it.spare), crowd: 0, is_starting: true, disk },
+            most_borne: memory.and_then(|it| it.most_borne),
             is_stopping: false,
         }
     }
@@ -116,7 +119,8 @@ impl Node {
             Input::CopyDamaged(_) => {}
             Input::Archive(reply) => self.hear_archive(reply.map(|reply| reply.0), host),
             Input::Call(number, call) => self.begin_call(number, call, host.now()),
-            Input::Room(room) => self.room = room,
+            Input::DiskRoom(bytes) => self.room.disk = bytes,
+            Input::Crowd(bytes) => self.room.crowd = bytes,
             Input::Stopping => self.is_stopping = true,
         }
         if host.breaks(Rule::CheckTime) {
@@ -138,7 +142,9 @@ impl Node {
         self.finish_reads();
         self.finish_calls(host);
         self.use_archive(host);
-        if self.timing().is_current(host.now()) || self.archive.agreed.is_some() {
+        let is_current = self.timing().is_current(host.now());
+        self.room.is_starting &= !is_current && self.leader.is_none();
+        if is_current || self.archive.agreed.is_some() {
             self.saver.vouch(&self.chain);
         }
         self.saver.save(&self.chain, host);

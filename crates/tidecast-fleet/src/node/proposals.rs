@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use rand::Rng;
 use tidecast_wire::catalogue::Catalogue;
+use tidecast_wire::time::Time;
 
 use super::agreed::Agreed;
 use super::host::{Host, Rule};
@@ -54,7 +55,7 @@ impl Node {
         };
         let verdicts = self.next_verdicts(is_started, host);
         let (verdicts, appendix) =
-            verdicts.or_else(|| self.next_limits().filter(|_| is_started)).unzip();
+            verdicts.or_else(|| self.next_limits(now).filter(|_| is_started)).unzip();
         let body = verdicts.or_else(|| upkeep(self, host).filter(|_| is_started));
         let is_marked = self.leader.as_ref().is_some_and(|leader| leader.archiver.marked > 0);
         let serves = last.serves || is_marked || host.breaks(Rule::MarkEpochs);
@@ -74,8 +75,8 @@ impl Node {
         true
     }
 
-    fn next_limits(&self) -> Option<(Body, Appendix)> {
-        let limits = Some(self.new_limits()).filter(|limits| !limits.is_empty())?;
+    fn next_limits(&self, now: Time) -> Option<(Body, Appendix)> {
+        let limits = Some(self.new_limits(now)).filter(|limits| !limits.is_empty())?;
         Some((Body::Verdicts(Vec::new()), Appendix { limits, ..Appendix::default() }))
     }
 

@@ -55,6 +55,7 @@ pub struct View {
     pub confirmed: State,
     pub has_orphans: bool,
     pub is_outgrown: bool,
+    pub footprint: u64,
 }
 
 impl View {
@@ -67,6 +68,7 @@ impl View {
             confirmed,
             has_orphans: node.has_orphans(),
             is_outgrown: node.is_outgrown(now),
+            footprint: node.chain().footprint(),
         }
     }
 }

@@ -14,8 +14,7 @@ use super::handle::Event;
 use crate::archive::{Archive, ArchiveRequest};
 use crate::copy::{CopyWrite, LocalCopy};
 use crate::error::Error;
-use crate::history::memory::SpareMemory;
-use crate::node::{Answer, Host, Input, Message, Room};
+use crate::node::{Answer, Host, Input, Message};
 use crate::transport::datagram::Clocks;
 
 /// The room on the disk is measured this often, and after each write.
@@ -36,7 +35,7 @@ pub struct Machine {
 impl Machine {
     /// Starts a thread for the disk, which ends when this is dropped.
     pub fn new(
-        (mut copy, memory): (LocalCopy, Option<SpareMemory>),
+        mut copy: LocalCopy,
         archive: Archive,
         clocks: Arc<Clocks>,
         events: mpsc::Sender<Event>,
@@ -51,7 +50,7 @@ impl Machine {
                     Err(blocking::RecvTimeoutError::Timeout) => None,
                     Err(blocking::RecvTimeoutError::Disconnected) => return,
                 };
-                tell(Input::Room(Room { memory, disk: copy.room() }));
+                tell(Input::DiskRoom(copy.room()));
                 if let Some(outcome) = outcome {
                     tell(Input::Written(outcome));
                     copy.keep_room();

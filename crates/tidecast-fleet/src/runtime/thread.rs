@@ -16,8 +16,8 @@ use super::{pause_watch, upkeep};
 use crate::archive::Archive;
 use crate::copy::LocalCopy;
 use crate::error::Error;
-use crate::history::memory::{SpareMemory, footprint};
-use crate::node::{Input, Node, Room};
+use crate::history::memory::{MemoryLimit, fits};
+use crate::node::{Input, Node};
 use crate::transport::certificates;
 use crate::transport::datagram::Clocks;
 use crate::transport::listener::{Inbox, listen};
@@ -34,7 +34,7 @@ const HANDOVER_TIMEOUT: Duration = Duration::from_millis(700);
 /// receiver once the socket is closed.
 pub async fn spawn(
     config: EdgeConfig,
-    memory: Option<SpareMemory>,
+    memory: Option<MemoryLimit>,
     mut stop: watch::Receiver<bool>,
 ) -> Result<(Running, Inbox), Error> {
     let (application, (started, outcome)) = (Handle::current(), oneshot::channel());
@@ -66,18 +66,18 @@ pub async fn spawn(
 
 fn start(
     config: &EdgeConfig,
-    memory: Option<SpareMemory>,
+    memory: Option<MemoryLimit>,
     application: Handle,
 ) -> Result<(Running, Inbox), Error> {
     let key = config.archive_key()?;
     let mesh = Arc::new(Mesh::bind(config, application, Arc::new(Clocks::new(config)))?);
     let copy = LocalCopy::open(&config.data_dir)?;
-    let no_room = || Error::NoRoom(memory.map_or(usize::MAX, SpareMemory::max_revoked));
-    if memory.is_some_and(|memory| footprint(copy.bytes(), 0) > memory.limit()) {
+    let no_room = || Error::NoRoom(memory.map_or(usize::MAX, |it| it.spare.max_revoked()));
+    if !fits(memory, copy.bytes()) {
         return Err(no_room());
     }
     let parsed = copy.read()?.parse_within(&key, memory).ok_or_else(no_room)?;
-    let node = Node::from_copy(config.id, parsed, Room { memory, disk: copy.room() });
+    let node = Node::from_copy(config.id, parsed, (memory, copy.room()));
     let node = node.among(config.peers.iter().map(|peer| peer.id));
     if node.is_outgrown(tidecast_net::now()) {
         return Err(no_room());
@@ -85,8 +85,8 @@ fn start(
     let store = tidecast_archive::for_edge(&config.archive, mesh.gatekeeper.credentials.clone());
     let archive = Archive::new(with_deadlines(store.map_err(cant_start)?), &key).within(memory);
     let (events, queue) = mpsc::channel(EVENT_QUEUE);
-    let machine = Machine::new((copy, memory), archive, mesh.clocks.clone(), events.clone())
-        .map_err(cant_start)?;
+    let machine =
+        Machine::new(copy, archive, mesh.clocks.clone(), events.clone()).map_err(cant_start)?;
     let driver = Driver::new(node, machine, mesh.clone());
     let (catalogue, view) = (driver.catalogue.subscribe(), driver.view.subscribe());
     let (arrivals, inbox) = listen(mesh.clone());

@@ -21,8 +21,8 @@ use tokio::time::sleep;
 use super::relay::{Cuts, relay};
 use crate::wall_clock::{MEMORY_FILE, REACHED_FILE};
 use crate::{
-    Archive, ArchiveId, COPY_FILE, Chain, Edit, Error, Fleet, Genesis, Inbox, Members, Position,
-    SpareMemory, Stamp, Standing,
+    Archive, ArchiveId, COPY_FILE, Chain, Edit, Error, Fleet, Genesis, Inbox, Members, MemoryLimit,
+    Position, Stamp, Standing,
 };
 
 /// How long anything that must happen may take.
@@ -32,7 +32,7 @@ pub struct Cluster {
     pub dir: FleetDir,
     pub configs: BTreeMap<u16, EdgeConfig>,
     /// The edges whose memory is limited from their next start.
-    pub limited: BTreeMap<u16, SpareMemory>,
+    pub limited: BTreeMap<u16, MemoryLimit>,
     running: BTreeMap<u16, (Fleet, Inbox)>,
     cuts: Cuts,
     confirmed: Vec<Name>,

@@ -145,7 +145,7 @@ impl ChannelSender {
                 uptime,
                 max_revoked,
             } => {
-                self.shared.stats.set_max_revoked(from, max_revoked);
+                self.shared.stats.set_max_revoked(from, max_revoked, Some(now));
                 let (hears_me, standing) =
                     (hears.contains(&self.me), Standing { impaired, missed_percent, unheard });
                 self.shared.stats.relays.hear_edge(now, from, uptime);
@@ -249,7 +249,7 @@ impl ChannelSender {
                 missed_percent,
                 unheard,
                 uptime: Some(now - *self.started.get_or_insert(now)),
-                max_revoked: self.shared.stats.max_revoked(self.me),
+                max_revoked: self.shared.stats.max_revoked(self.me, now),
             });
             demand_items.append(&mut self.answers);
             let links = self.links.run(moment, self.peers.is_certain());
@@ -383,7 +383,7 @@ impl ChannelSender {
             is_stuttering: self.shared.stats.faults.has(Fault::Stuttering),
             links: self.links.table(),
             loads: EdgeLoads {
-                limit: self.shared.limits.members.min(self.shared.limits.connections),
+                limit: self.shared.limits.members.min(self.shared.most_connections()),
                 me: Some(self.me),
                 connections: self.peers.loads(can_send).chain([own_load]).collect(),
             },

@@ -30,6 +30,7 @@ pub struct SharedState {
     pub(crate) relay_places: (Places, Count),
     pub(crate) port: Port,
     crowd: AtomicU64,
+    room_for: AtomicU64,
     demand: Mutex<Demand>,
     fleet_view: Mutex<Arc<FleetView>>,
 }
@@ -118,9 +119,19 @@ impl SharedState {
             relay_places,
             port,
             crowd: CROWD.into(),
+            room_for: u64::MAX.into(),
             demand,
             fleet_view: Arc::new(fleet_view).into(),
         })
+    }
+
+    /// Says for how many consoles the edge's memory has room now. Those that it has already stay.
+    pub fn set_room_for(&self, consoles: u64) {
+        self.room_for.store(consoles, Relaxed);
+    }
+
+    pub(crate) fn most_connections(&self) -> u64 {
+        self.limits.connections.min(self.room_for.load(Relaxed))
     }
 
     /// Says what the edge's port carries. Its unicast then takes only what its channels leave.

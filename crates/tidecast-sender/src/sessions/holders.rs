@@ -57,7 +57,7 @@ impl Holders {
         bytes: usize,
     ) -> Result<Permit, Refusal> {
         let (until, lease) = (self.check(now, ticket, layout)?, self.lease.get());
-        let most = lease.most_consoles().min(self.shared.limits.connections);
+        let most = lease.most_consoles().min(self.shared.most_connections());
         let mut pacers = lock(&self.pacers);
         if !pacers.contains_key(&ticket.holder) && !self.shared.stats.connections.take_one_of(most)
         {

@@ -150,7 +150,7 @@ impl SessionTable {
 
     /// Whether a new console would be refused for want of room.
     pub fn is_full(&self) -> bool {
-        self.is_strained() || self.shared.stats.connections.get() >= self.shared.limits.connections
+        self.is_strained() || self.shared.stats.connections.get() >= self.shared.most_connections()
     }
 
     /// Whether the links to an address have room for a handshake. If so, it is charged to them.
@@ -395,7 +395,7 @@ impl SessionTable {
         connections: &mut dyn Connections,
     ) -> Result<(), Refusal> {
         let shared = &*self.shared;
-        let room = (&shared.stats.connections, shared.limits.connections);
+        let room = (&shared.stats.connections, shared.most_connections());
         match self.title_for(moment, &identity, blocks, connections) {
             Ok(title) => {
                 let place =

@@ -109,7 +109,7 @@ impl TicketTable {
     }
 
     fn most_consoles(&self) -> u64 {
-        self.lease.most_consoles().min(self.shared.limits.connections)
+        self.lease.most_consoles().min(self.shared.most_connections())
     }
 
     fn check_ticket(

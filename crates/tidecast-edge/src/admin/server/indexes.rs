@@ -4,7 +4,7 @@ use std::collections::HashSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tidecast_fleet::{Edit, Intent, Place, Stamp};
+use tidecast_fleet::{Edit, Error, Intent, Place, Stamp};
 use tidecast_store::StoredObject;
 use tidecast_wire::layout::Layout;
 
@@ -19,11 +19,14 @@ impl Server {
     pub(super) async fn keep_indexes(self: Arc<Self>) {
         // A leader of 0.5 keeps none, so each leader is offered each index once.
         let (mut offered, mut to_leader) = (HashSet::new(), None);
+        // The history stores each refusal, so one stands until something else has changed.
+        let mut refused_at = None;
         loop {
             tokio::time::sleep(5 * SEED_INTERVAL).await;
             let (status, catalogue) = (self.fleet.status(), self.catalogue(false));
             let serving = status.leader.filter(|leader| catalogue.edges.contains_key(leader));
             if !status.current
+                || refused_at == Some(self.fleet.committed().head)
                 || serving.as_ref().or(catalogue.edges.keys().next()) != Some(&status.edge)
             {
                 continue;
@@ -50,8 +53,13 @@ impl Server {
             let (objects, indexes): (Vec<_>, Vec<_>) = indexes.into_iter().unzip();
             let (no_change, stamp) = (Edit::Unrevoke(Vec::new()), Stamp::new(Place::default()));
             let intent = Intent { indexes, ..Intent::default() };
-            if !objects.is_empty() && self.edit_with(stamp, no_change, intent).await.is_ok() {
-                offered.extend(objects);
+            if objects.is_empty() {
+                continue;
+            }
+            match self.edit_with(stamp, no_change, intent).await {
+                Ok(_) => offered.extend(objects),
+                Err(Error::Rejected(_)) => refused_at = Some(self.fleet.committed().head),
+                Err(_) => {}
             }
         }
     }

@@ -229,8 +229,12 @@ impl Server {
             Request::Pass { serial } => reply(send, self.pass(caller, serial)).await,
             Request::Revoke { ref consoles, .. }
                 if let catalogue = { fleet.catalogue().borrow().clone() }
-                    && let Err(why) =
-                        crate::memory::check_room(consoles, &catalogue, &self.stats) =>
+                    && let Err(why) = crate::memory::check_room(
+                        consoles,
+                        &catalogue,
+                        &self.stats,
+                        tidecast_net::now(),
+                    ) =>
             {
                 reply::<()>(send, Err(Failure::Refused(why))).await
             }

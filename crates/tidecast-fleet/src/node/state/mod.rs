@@ -49,5 +49,7 @@ pub struct Node {
     /// The last entry that another edge sent, if the chain would not take it.
     pub(super) unreadable: Option<BadEntry>,
     pub(super) room: Room,
+    /// It stops if more consoles than this are revoked.
+    pub(super) most_borne: Option<usize>,
     pub(super) is_stopping: bool,
 }

@@ -13,6 +13,8 @@ use crate::node::call::CALL_TIMEOUT;
 use crate::node::host::Host;
 
 const RETRY: Duration = Duration::from_millis(500);
+/// Entries are copied to be written, so a long history goes in pieces of this size.
+const WRITE_BYTES: usize = 4 << 20;
 
 #[derive(Clone)]
 pub struct Saver {
@@ -101,15 +103,16 @@ impl Saver {
         let slot_of = |stamp: &Stamp| chain.state().decided.get(&stamp.id).map(|(slot, _)| *slot);
         self.notes.orphans.retain(|(stamp, _)| slot_of(stamp).is_none_or(|it| it > self.synced));
         self.are_notes_new |= self.notes.orphans.len() < orphans;
-        let (reaches, has_notes) = (chain.head().slot, self.are_notes_new);
+        let (head, has_notes) = (chain.head().slot, self.are_notes_new);
         let is_resting = self.failure.as_ref().is_some_and(|(at, _)| now - *at < RETRY);
-        if self.writing.is_some() || is_resting || self.synced == reaches && !has_notes {
+        if self.writing.is_some() || is_resting || self.synced == head && !has_notes {
             return;
         }
         let notes = has_notes.then(|| self.notes.sealed(chain, host.random().random()));
+        let (write, reaches) = CopyWrite::of(chain, self.synced, WRITE_BYTES);
         self.writing = Some(Writing { began: now, reaches, has_notes });
         self.are_notes_new = false;
-        host.write_copy(CopyWrite { notes, ..CopyWrite::of(chain, self.synced) });
+        host.write_copy(CopyWrite { notes, ..write });
     }
 
     pub fn finish(&mut self, outcome: Result<(), String>, now: Time) {
