@@ -45,7 +45,6 @@ fn no_command_puts_off_a_release_that_was_confirmed() {
 }
 
 #[test]
-#[should_panic(expected = "has confirmed a second history")]
 fn no_second_history_begins_after_disks_and_the_archive_go_back_in_turn() {
     play(&[2701153170, 2701177333]);
 }

@@ -4,6 +4,8 @@
 TIDECAST_0_5 names the old program. CONTROL=1 upgrades every edge.
 
 Expected: a healthy fleet of three is not told to restart its edges together, which stops it.
+
+It must pass.
 """
 
 import os

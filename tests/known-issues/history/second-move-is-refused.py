@@ -6,6 +6,8 @@
 3. With every voter up, move the archive to a place that works.
 
 Expected: with most voters up, `seed-archive` moves the archive. Both edges and the folder know of the first move.
+
+It must pass.
 """
 
 import signal

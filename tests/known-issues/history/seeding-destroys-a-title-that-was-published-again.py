@@ -6,6 +6,8 @@
 3. Follow the manual: move the archive aside, and seed it from the folder.
 
 Expected (backup.md): the edges bring back their publish, since nothing has changed that title since.
+
+It must pass.
 """
 
 import os

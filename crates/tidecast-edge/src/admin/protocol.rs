@@ -383,9 +383,6 @@ pub(super) struct OwnCopy {
     pub archive: ArchiveId,
     /// Whether the copy counts toward most voters'.
     pub vouches: bool,
-    /// Whether the edge is in a group that runs.
-    #[serde(default)]
-    pub current: bool,
     /// Where it looks for the archive.
     #[serde(default)]
     pub place: Option<Location>,

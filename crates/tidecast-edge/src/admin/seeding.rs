@@ -4,7 +4,7 @@
 //! edges leave the old archive before their copies are taken, so that no later change is confirmed there.
 //! That can't be undone, so all that can fail for another reason comes first. Every step can be repeated.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 
 use futures_util::future::join_all;
@@ -42,7 +42,7 @@ pub struct Seeded {
     pub has_moved: bool,
     /// Whether its group outlasts the restart of any one edge. If not, most voters need the new place to start one.
     pub has_spare: bool,
-    /// Words for each old place from which a fleet could still start.
+    /// Words for each old place from which a fleet could still start, and each title that is given up.
     pub warnings: Vec<String>,
 }
 
@@ -91,6 +91,10 @@ pub(super) async fn seed(
     if let Some(rival) = archive.moves().await.map_err(&unusable)?.pop() {
         return Err(unusable(ArchiveError::Moved(rival.place)));
     }
+    let lost = copies.all().flat_map(|copy| copy.titles_lost_to(&chain));
+    warnings.extend(BTreeSet::from_iter(lost).iter().map(|title| {
+        format!("the title {title} is given up, as this history has withdrawn it or has no place for it. Publish it again if you want it")
+    }));
     if was_empty
         && copies.in_use.is_empty()
         && matches!(address, ArchiveAddress::Bucket { .. })
@@ -218,9 +222,9 @@ impl Copies {
         let ask = async |edge| Some((edge, copy_of(fleet, edge, key, leave_for).await.ok()?));
         let answers = join_all(fleet.edges().iter().map(|edge| ask(edge.id))).await;
         (self.edges, self.vouching, self.current) = Default::default();
-        for (edge, (chain, answer)) in answers.into_iter().flatten() {
+        for (edge, (chain, answer, is_current)) in answers.into_iter().flatten() {
             self.vouching.extend(answer.vouches.then_some(edge));
-            self.current.extend(answer.current.then_some(edge));
+            self.current.extend(is_current.then_some(edge));
             self.latest = self.latest.max(answer.archive);
             self.edges.extend((chain.head().slot > 0).then_some((edge, chain)));
             self.in_use.extend(answer.place.clone());
@@ -229,7 +233,7 @@ impl Copies {
     }
 
     /// Edges that are in no group may have been restored from before a move. Only the place that the archive moved
-    /// to then has the later changes, unless a yet later archive was `found` at the target.
+    /// to then has the later changes, so it must be whole, unless a yet later archive was `found` at the target.
     fn check_moves(
         &self,
         chain: &Chain,
@@ -250,7 +254,7 @@ impl Copies {
                      --give-up-later-changes",
                     chain.head().slot
                 )));
-            } else if end != target && !trail.is_circular {
+            } else if end != target && trail.places.contains(target) && !trail.is_circular {
                 return Err(Error::Refused(ArchiveError::Moved(end.to_string()).to_string()));
             }
         }
@@ -279,12 +283,15 @@ impl Copies {
         Ok(LocalCopy::open(fleet.path())?.save(chain, 0)?)
     }
 
+    fn all(&self) -> impl Iterator<Item = &Chain> {
+        let archives = self.archives.iter().map(|trail| &trail.chain);
+        self.edges.values().chain(archives).chain([&self.folder])
+    }
+
     fn choose(&self, from: Seed) -> Result<Chain, Error> {
         let refused = |cause: String| Err(Error::Refused(cause));
-        let archives = self.archives.iter().map(|trail| &trail.chain);
-        let all = self.edges.values().chain(archives).chain([&self.folder]);
         let candidates = match from {
-            Seed::MostVoters | Seed::Newest => all.cloned().collect(),
+            Seed::MostVoters | Seed::Newest => self.all().cloned().collect(),
             Seed::Edge(edge) => Vec::from_iter(self.edges.get(&edge).cloned()),
             Seed::Folder => vec![self.folder.clone()],
         };
@@ -321,13 +328,13 @@ impl Copies {
     }
 }
 
-/// An edge's copy, and what it says with the last page.
+/// An edge's copy, what it says with the last page, and whether it is in a group that runs.
 async fn copy_of(
     fleet: &FleetDir,
     edge: EdgeId,
     key: &ArchiveKey,
     leave_for: Option<ArchiveId>,
-) -> Answer<(Chain, OwnCopy)> {
+) -> Answer<(Chain, OwnCopy, bool)> {
     let (link, mut chain) = (Link::connect(fleet, edge).await?, Chain::new(key));
     if let Some(next) = leave_for {
         let Done {} = link.ask(&Request::LeaveArchive { next }, FLEET_WAIT).await?;
@@ -336,7 +343,8 @@ async fn copy_of(
         let request = Request::OwnCopy { after: chain.head().slot };
         let page: OwnCopy = link.ask(&request, FLEET_WAIT).await?;
         if page.sealed.is_empty() {
-            return Ok((chain, page));
+            let is_current = link.ask::<Done>(&Request::Ready {}, FLEET_WAIT).await.is_ok();
+            return Ok((chain, page, is_current));
         }
         let pushed = page.sealed.into_iter().try_for_each(|entry| chain.push(entry));
         pushed.map_err(|flaw| Failure::NotNow(flaw.to_string()))?;

@@ -350,6 +350,23 @@ fn a_damaged_batch_is_named_and_is_filled_again_once_it_is_deleted() {
 }
 
 #[test]
+fn a_damaged_batch_that_is_old_stops_no_start_and_is_still_named() {
+    let mut fleet = fleet(3);
+    fleet.set_archive_up(false);
+    let name = format!("log/{:020}", entries(&fleet) + 1);
+    ban_each(&mut fleet, 0..20);
+    stop_before_archive_returns(&mut fleet);
+    fleet.start_all();
+    (0..40).for_each(|_| fleet.confirm(revoke("other")));
+    fleet.stop_all();
+    fleet.store.contents().objects.get_mut(&name).unwrap().truncate(1000);
+    fleet.start_all();
+    fleet.keeps_out("thief-19");
+    let names_it = |it: &Cluster| it.status(0).archive_fault.is_some_and(|it| it.contains(&name));
+    assert!(fleet.run_until(s(300.0), names_it) && fleet.is_settled());
+}
+
+#[test]
 fn an_empty_disk_that_is_filled_from_a_stale_copy_does_not_count_toward_seeding() {
     let mut fleet = fleet(3);
     fleet.stop(2);

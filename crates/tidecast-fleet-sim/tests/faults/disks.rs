@@ -1,7 +1,5 @@
 //! Power cuts, and disks that come back old, empty or damaged.
 
-use tidecast_fleet_sim::Access;
-
 use crate::support::*;
 
 #[test]
@@ -177,14 +175,6 @@ fn an_empty_disk_gets_a_history_of_many_pages_from_its_peers() {
     fleet.restart_with(2, Disk::default());
     fleet.settle();
     assert_eq!(fleet.node(2).catalogue().revoked.len(), 32_000);
-}
-
-fn publish(title: &str) -> Edit {
-    Access::Listing(title.parse().unwrap()).grant()
-}
-
-fn withdraw(title: &str) -> Edit {
-    Edit::Withdraw(title.parse().unwrap())
 }
 
 #[test]

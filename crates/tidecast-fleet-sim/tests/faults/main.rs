@@ -6,4 +6,5 @@ mod commands;
 mod disks;
 mod leaders;
 mod members;
+mod restores;
 mod support;

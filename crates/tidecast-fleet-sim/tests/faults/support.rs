@@ -3,7 +3,7 @@ use std::time::Duration;
 pub use tidecast_fleet::node::{Call, Input, Rule};
 pub use tidecast_fleet::{Edge, Edit, Error, Rejection, Standing};
 use tidecast_fleet::{Genesis, Members};
-pub use tidecast_fleet_sim::{Cluster, Disk, edge};
+pub use tidecast_fleet_sim::{Access, Cluster, Disk, edge};
 pub use tidecast_wire::ids::EdgeId;
 use tidecast_wire::time::Time;
 
@@ -20,6 +20,14 @@ pub fn revoke(console: &str) -> Edit {
 
 pub fn unrevoke(console: &str) -> Edit {
     Edit::Unrevoke(vec![console.parse().unwrap()])
+}
+
+pub fn publish(title: &str) -> Edit {
+    Access::Listing(title.parse().unwrap()).grant()
+}
+
+pub fn withdraw(title: &str) -> Edit {
+    Edit::Withdraw(title.parse().unwrap())
 }
 
 /// A fleet that serves.

@@ -329,8 +329,16 @@ impl Archive {
             **slot > known.saturating_sub(OVERLAP) || may_be_batch(listed, **slot)
         });
         let mut entries = self.get_all(early, fetched).await?;
+        // Nothing shows where a damaged batch ends. An old one is left to the leader's checks, as an old entry is.
+        let old = known.min(listed.last().copied().unwrap_or(0)).saturating_sub(OVERLAP);
+        let is_damaged_batch = |(slot, sealed): &&(u64, Bytes)| {
+            listed.binary_search(slot).is_ok()
+                && self.seal.decrypt(&entry_name(*slot), sealed).is_err()
+        };
+        let damaged = entries.iter().take_while(|it| it.0 <= old).find(is_damaged_batch);
         let is_filled = |slot: &u64| {
-            rest.binary_search(slot).is_ok()
+            damaged.is_some_and(|(first, _)| (*first..=old).contains(slot))
+                || rest.binary_search(slot).is_ok()
                 || entries.binary_search_by_key(slot, |it| it.0).is_ok()
         };
         let unbroken = (1..).take_while(is_filled).count() as u64;

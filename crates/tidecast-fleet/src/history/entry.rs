@@ -170,6 +170,16 @@ pub struct Start {
     pub has_stragglers: bool,
 }
 
+impl Start {
+    /// The numbers that one reserves. They are few, so that a fleet which keeps starting does not use up all 2^32.
+    pub const RESERVES: u64 = 1024;
+
+    /// Whether its first epoch's number came from the time of day. It then reserves one more.
+    pub fn is_by_clock(&self) -> bool {
+        self.last_epoch >= self.first_epoch + Self::RESERVES
+    }
+}
+
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Verdict {
     /// The edit as it was made. A title has its final number and release time.

@@ -1,13 +1,14 @@
 //! What a chain's last entries leave to be proposed again, when another history has taken their slots.
 
 use std::cell::LazyCell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
+use tidecast_wire::catalogue::Title;
 use tidecast_wire::ids::Name;
 
 use super::chain::Chain;
 use super::edit::Edit;
-use super::entry::{Body, Place, Stamp, Verdict};
+use super::entry::{Body, Place, Stamp, Start, Verdict};
 use super::guard::Subject;
 use super::state::State;
 use crate::error::Rejection;
@@ -22,21 +23,47 @@ impl Chain {
     /// The publishes come first, since a restriction of the same title would overtake them.
     pub(crate) fn orphans(&self, fork: Place, winner: &Self) -> Vec<(Stamp, Edit)> {
         let (mut publishes, mut restrictions) = (Vec::new(), Vec::new());
-        let older = winner.last_before_group_of(self, fork);
-        for (id, verdict) in self.whole_verdicts_after(fork) {
+        // An archive may be seeded from the older of two histories, which must then undo no change of the newer.
+        // Where their order is in doubt, a ban counts as the later change, and a publish as the earlier.
+        let (own, theirs) = (self.starts_after(fork), winner.starts_after(fork));
+        let last_before = |start: Option<&(Place, Start)>, is_later: fn(&Start, &Start) -> bool| {
+            let Some((_, start)) = start else { return fork };
+            theirs.iter().find(|(_, it)| is_later(it, start)).map_or(winner.head(), |it| it.0)
+        };
+        let before_bans = last_before(own.last(), seems_later);
+        for (slot, id, verdict) in self.whole_verdicts_after(fork) {
             let stamped =
                 |seen, added| move |edit| (Stamp { seen, id: id.wrapping_add(added) }, edit);
             let restriction =
                 verdict.restriction().and_then(|it| self.state().still_restricted(it));
-            restrictions.extend(restriction.map(stamped(older, RESTRICTION)));
-            publishes.extend(self.state().still_published(verdict).map(stamped(fork, PUBLISH)));
+            restrictions.extend(restriction.map(stamped(before_bans, RESTRICTION)));
+            // One that was only reinstated is older than its group.
+            let group =
+                own.iter().rfind(|it| it.0.slot < slot && matches!(verdict, Verdict::Made(_)));
+            let seen = last_before(group, may_be_later);
+            publishes.extend(self.state().still_published(verdict).map(stamped(seen, PUBLISH)));
         }
         publishes.append(&mut restrictions);
         publishes
     }
 
+    /// The titles that this history has published since it parted from the `winner`, and that can't return there.
+    pub fn titles_lost_to(&self, winner: &Self) -> BTreeSet<Name> {
+        let mut places = (0..=self.head().slot).rev().filter_map(|slot| self.place(slot));
+        let fork = places.find(|place| winner.contains(*place)).unwrap_or_default();
+        let state = winner.state();
+        let lost = self.orphans(fork, winner).into_iter().filter_map(|(stamp, edit)| {
+            let Edit::Publish(name, title) = edit else { return None };
+            let listed = state.catalogue.titles.get(&name).filter(|it| !it.withdrawn);
+            let is_kept = listed.is_some_and(|it| it.layout.object() == title.layout.object())
+                || state.bring_back(name.clone(), title, stamp.seen.slot).is_ok();
+            (!is_kept).then(|| name.owner().unwrap_or(name))
+        });
+        lost.collect()
+    }
+
     /// An entry stores a repeated ban as a bit. Its first list gets back the names of those that nothing has touched since.
-    fn whole_verdicts_after(&self, fork: Place) -> Vec<(u64, Verdict)> {
+    fn whole_verdicts_after(&self, fork: Place) -> Vec<(u64, u64, Verdict)> {
         let State { catalogue, guard, .. } = self.state();
         let revoked_by_slot = LazyCell::new(|| {
             let mut by_slot = BTreeMap::<_, Vec<_>>::new();
@@ -58,29 +85,48 @@ impl Chain {
                     named.sort();
                     named.dedup();
                 }
-                all.push((id, verdict));
+                all.push((place.slot, id, verdict));
             }
         }
         all
     }
 
-    /// An archive may be seeded from the older of two histories, whose grants must then undo no ban of the newer.
-    /// Epoch numbers follow the time of day, so they tell which groups had begun before the other's last.
-    fn last_before_group_of(&self, other: &Self, fork: Place) -> Place {
-        let (State { group, start, .. }, head) = (other.state(), self.head());
-        if group.slot <= fork.slot {
-            return fork;
-        }
-        let is_later = |(_, (body, _)): &(Place, (Body, _))| matches!(body, Body::Start(it) if it.first_epoch > start.first_epoch || it.archive > start.archive);
-        let later = self.opened(fork.slot + 1..=head.slot).find(is_later);
-        later.and_then(|(place, _)| self.place(place.slot - 1)).unwrap_or(head)
+    /// Each `Start` after a place, with the place before it.
+    fn starts_after(&self, fork: Place) -> Vec<(Place, Start)> {
+        let start = |(place, (body, _)): (Place, _)| match body {
+            Body::Start(start) => Some((self.place(place.slot - 1)?, start)),
+            _ => None,
+        };
+        self.opened(fork.slot + 1..=self.head().slot).filter_map(start).collect()
     }
 }
 
+/// Epoch numbers mostly follow the time of day, so they tell which of two histories' groups began later.
+fn seems_later(one: &Start, other: &Start) -> bool {
+    one.first_epoch > other.first_epoch || one.archive > other.archive
+}
+
+fn may_be_later(one: &Start, other: &Start) -> bool {
+    seems_later(one, other) || !one.is_by_clock() || !other.is_by_clock()
+}
+
 impl State {
+    /// A publish that lost its slot, as it is to be made again.
+    pub(crate) fn bring_back(
+        &self,
+        name: Name,
+        title: Title,
+        seen: u64,
+    ) -> Result<Edit, Rejection> {
+        if self.has_missed(&name.owner().unwrap_or_else(|| name.clone()), seen) {
+            return Err(Rejection::Withdrawn(name));
+        }
+        self.list_again(name, title, seen)
+    }
+
     /// Whether a command since `seen` has failed for want of a title. It may have been a withdrawal that was made again
     /// after a restore, which a lost publish must not undo.
-    pub(crate) fn has_missed(&self, name: &Name, seen: u64) -> bool {
+    fn has_missed(&self, name: &Name, seen: u64) -> bool {
         let missed = Rejection::UnknownTitle(name.clone());
         let mut verdicts = self.decided.into_iter();
         verdicts.any(|(_, (slot, refusal))| *slot > seen && refusal.as_deref() == Some(&missed))

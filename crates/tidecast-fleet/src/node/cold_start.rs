@@ -92,6 +92,7 @@ impl Node {
                 other => other,
             },
             is_led: self.has_leader(host.now()) && self.timing().is_current(host.now()),
+            has_left: self.has_left(),
         }
     }
 

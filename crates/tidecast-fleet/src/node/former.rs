@@ -2,6 +2,8 @@
 //!
 //! One that is restored along with the archive takes itself for a voter, and would start a second history. It learns
 //! better only from the entries up to its removal, so it is given those, and nothing else.
+//!
+//! One that knows of its removal still reads the archive, so it may be the last edge to have a confirmed change.
 
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -48,10 +50,20 @@ impl Node {
         }
     }
 
-    pub(super) fn hear_former(&mut self, from: EdgeId, message: &Message, host: &mut dyn Host) {
+    pub(super) fn hear_former(&mut self, from: EdgeId, message: Message, host: &mut dyn Host) {
         let former = self.chain.state().former.get(&from);
         let Some(former) = former.filter(|_| !host.breaks(Rule::TellRemoved)) else { return };
-        match *message {
+        let has_reported = self.cold_start.report(from).is_some();
+        match message {
+            // One that lacks its removal may have begun a history of its own, which must stop no start.
+            Message::Report(report) if report.has_left && !self.has_leader(host.now()) => {
+                let report = Report { stance: Stance::Unready, member: None, ..report };
+                return self.hear_report(from, report, host);
+            }
+            Message::Entries(after, entries) if has_reported => {
+                return self.hear_entries(after, entries, host);
+            }
+            Message::Lacks(own, theirs) => return self.cold_start.note_fork(from, own, theirs),
             Message::Hello(_) => {
                 let report = self.report(host);
                 let stance = report.stance.min(Stance::Unready);

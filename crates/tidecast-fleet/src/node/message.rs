@@ -203,6 +203,9 @@ pub struct Report {
     /// Whether it hears a leader, and is current.
     #[serde(default)]
     pub is_led: bool,
+    /// Whether its chain has its own removal.
+    #[serde(default)]
+    pub has_left: bool,
 }
 
 /// What an edge makes of a cold start.

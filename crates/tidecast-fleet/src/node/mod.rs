@@ -108,7 +108,7 @@ impl Node {
             Input::Tick => {}
             Input::Clock(from, _) if self.shuns(from) => return,
             Input::Message(from, message) if self.shuns(from) => {
-                return self.hear_former(from, &message, host);
+                return self.hear_former(from, message, host);
             }
             Input::Message(from, message) => self.hear(from, message, host),
             Input::Clock(from, time) => return self.hear_clock(from, time, host.now()),

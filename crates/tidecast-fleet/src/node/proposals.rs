@@ -143,10 +143,7 @@ impl Node {
                 Ok(vec![Verdict::Reinstated(state.reinstate(edit, seen)?)])
             }
             Edit::Publish(name, title) if request.is_lost_publish => {
-                if state.has_missed(&name.owner().unwrap_or_else(|| name.clone()), seen) {
-                    return Err(Rejection::Withdrawn(name));
-                }
-                Ok(vec![Verdict::Reinstated(state.list_again(name, title, seen)?)])
+                Ok(vec![Verdict::Reinstated(state.bring_back(name, title, seen)?)])
             }
             Edit::RemoveEdge(edge) if !self.can_spare(&state.members, edge, host.now()) => {
                 Err(Rejection::NeededForQuorum(edge))

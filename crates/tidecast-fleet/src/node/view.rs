@@ -190,7 +190,7 @@ impl Node {
             let awaited = self.next_voters().new;
             let absent = Vec::from_iter(awaited.into_iter().filter(|edge| !is_heard(*edge)));
             format!("a leader, or for more of the voters: {}", edge_list(&absent))
-        } else if let Some(edge) = self.consulted().into_iter().find(conflicts) {
+        } else if let Some(edge) = self.cold_start.reports.keys().copied().find(conflicts) {
             format!("entries that edge {edge} has, and the archive lacks")
         } else {
             "a leader, or for most voters to read the same archive".into()

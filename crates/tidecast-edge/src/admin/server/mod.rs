@@ -198,13 +198,9 @@ impl Server {
             }
             Request::OwnCopy { after } => {
                 let sealed = agreed(fleet.copy_after(after).boxed()).await;
-                let tidecast_fleet::FleetStatus { archive, vouches, current, .. } = fleet.status();
+                let tidecast_fleet::FleetStatus { archive, vouches, .. } = fleet.status();
                 let place = Some(self.archive.clone());
-                reply(
-                    send,
-                    sealed.map(|sealed| OwnCopy { sealed, archive, vouches, current, place }),
-                )
-                .await
+                reply(send, sealed.map(|sealed| OwnCopy { sealed, archive, vouches, place })).await
             }
             Request::LeaveArchive { next } => {
                 reply(send, agreed(fleet.leave_archive(next).boxed()).await.map(|()| Done {})).await

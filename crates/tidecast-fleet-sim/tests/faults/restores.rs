@@ -1,0 +1,101 @@
+//! Edges that go back to a backup together with their archive.
+
+use crate::support::*;
+
+/// A backup of every machine and the archive, as the function that restores it.
+fn back_up(fleet: &Cluster) -> impl Fn(&mut Cluster, &[usize]) + use<> {
+    let (machines, archive) = (fleet.machines.clone(), fleet.store.contents().clone());
+    move |fleet, restored| {
+        restored.iter().for_each(|index| fleet.stop(*index));
+        fleet.run_for(s(1.0));
+        *fleet.store.contents() = archive.clone();
+        restored.iter().for_each(|it| fleet.restart_with(*it, machines[*it].disk.clone()));
+    }
+}
+
+fn is_listed(fleet: &Cluster, title: &str) -> bool {
+    let titles = &fleet.node(0).catalogue().titles;
+    titles.get(&title.parse().unwrap()).is_some_and(|it| !it.withdrawn)
+}
+
+/// Seeds the archive of three edges from a disk. Only the last edge keeps its own history.
+fn seed_from(fleet: &mut Cluster, disk: &Disk) {
+    fleet.set_archive_up(false);
+    fleet.isolate(&[2]);
+    (0..2).for_each(|index| fleet.restart_with(index, disk.clone()));
+    assert!(fleet.seed_archive(&[0, 1], None));
+    fleet.machines.iter_mut().for_each(|machine| machine.store = fleet.store.clone());
+    fleet.set_archive_up(true);
+    fleet.network.cuts.clear();
+    fleet.run_for(s(15.0));
+    fleet.settle();
+}
+
+#[test]
+fn a_founder_takes_the_later_history_from_a_removed_edge_that_has_read_it() {
+    let mut fleet = fleet(3);
+    fleet.confirm(Edit::RemoveEdge(EdgeId(2)));
+    fleet.run_for(s(5.0));
+    let restore = back_up(&fleet);
+    fleet.confirm(revoke("thief"));
+    fleet.run_for(s(3.0));
+    restore(&mut fleet, &[0, 1]);
+    fleet.keeps_out("thief");
+    assert!(!fleet.serves(2));
+}
+
+#[test]
+fn a_removed_edge_that_began_a_history_of_its_own_stops_no_start() {
+    let mut fleet = fleet(1);
+    let restore = back_up(&fleet);
+    let new = fleet.add_machine();
+    fleet.confirm(Edit::AddEdge(edge(new)));
+    fleet.start(new);
+    fleet.settle();
+    fleet.edit(new, Edit::RemoveEdge(EdgeId(0))).unwrap();
+    fleet.run_for(s(5.0));
+    let go_on = back_up(&fleet);
+    fleet.stop(new);
+    restore(&mut fleet, &[0]);
+    (0..20).for_each(|_| fleet.confirm(revoke("other")));
+    go_on(&mut fleet, &[0, new]);
+    assert!(fleet.run_until(s(10.0), |it| it.serves(new)) && !fleet.is_revoked(new, "other"));
+}
+
+#[test]
+fn seeding_from_the_older_of_two_histories_keeps_a_title_that_the_newer_published_again() {
+    // With no time of day, nothing shows that the publish came after the withdrawal.
+    for wall_clock in [Some(s(1.8e9)), None] {
+        let mut fleet = fleet(3);
+        fleet.wall_clock = wall_clock;
+        let restore = back_up(&fleet);
+        (0..3).for_each(|index| fleet.restart(index));
+        [publish("patch"), withdraw("patch")].into_iter().for_each(|edit| fleet.confirm(edit));
+        let older = fleet.machines[0].disk.clone();
+        restore(&mut fleet, &[0, 1, 2]);
+        fleet.confirm(publish("patch"));
+        seed_from(&mut fleet, &older);
+        assert_eq!(is_listed(&fleet, "patch"), wall_clock.is_some());
+    }
+}
+
+#[test]
+fn a_publish_undoes_no_later_withdrawal_though_its_history_has_a_yet_later_group() {
+    for wall_clock in [Some(s(1.8e9)), None] {
+        let mut fleet = fleet(3);
+        fleet.wall_clock = Some(s(1.8e9));
+        let restore = back_up(&fleet);
+        (0..3).for_each(|index| fleet.restart(index));
+        fleet.confirm(publish("patch"));
+        let go_on = back_up(&fleet);
+        fleet.wall_clock = wall_clock;
+        restore(&mut fleet, &[0, 1, 2]);
+        [publish("patch"), withdraw("patch")].into_iter().for_each(|edit| fleet.confirm(edit));
+        let with_withdrawal = fleet.machines[0].disk.clone();
+        fleet.wall_clock = Some(s(1.8e9));
+        go_on(&mut fleet, &[0, 1, 2]);
+        fleet.settle();
+        seed_from(&mut fleet, &with_withdrawal);
+        assert!(!is_listed(&fleet, "patch"));
+    }
+}
