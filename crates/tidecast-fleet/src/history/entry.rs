@@ -112,6 +112,16 @@ pub struct Appendix {
     /// Why edits found no room, by their stamps' IDs. Their verdicts have a refusal that 0.5 can read.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub shortages: Vec<(u64, String)>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub missed: Vec<Missed>,
+}
+
+/// A withdrawal or an embargo of a title that the fleet did not have. It binds that title if an edge brings it back.
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
+pub struct Missed {
+    pub title: Name,
+    /// The embargo's end.
+    pub until: Option<u64>,
 }
 
 /// Consoles that an entry's edits named, and left revoked or not as they were.

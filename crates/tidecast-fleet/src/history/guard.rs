@@ -67,7 +67,7 @@ pub struct LastEdits {
     pub any: u64,
     /// The last that would undo a ban of it. For a title, only a publish does.
     pub grant: u64,
-    /// The last that gave a title a release time, and so would undo an embargo.
+    /// The last that gave a title a release time of its own, and so would undo an embargo.
     pub timed: u64,
 }
 
@@ -80,8 +80,9 @@ impl Guard {
                 (None, ..) => (false, false),
                 (Some(before), Edit::Publish(name, new), _) => (
                     !new.withdrawn,
-                    before.titles.get(name).and_then(|old| old.release_at) != new.release_at,
+                    before.titles.get(name).is_none_or(|old| old.release_at != new.release_at),
                 ),
+                (_, Edit::SetBranch { .. }, Subject::Title(_)) => (false, false),
                 (_, _, Subject::Title(_)) => (false, !edit.is_ban()),
                 _ => (!edit.is_ban(), false),
             };

@@ -12,6 +12,7 @@ mod order;
 mod orphans;
 mod releases;
 mod repeats;
+mod returns;
 pub mod roster;
 mod rules;
 pub mod seal;

@@ -11,7 +11,6 @@ use super::edit::Edit;
 use super::entry::{Body, Place, Stamp, Start, Verdict};
 use super::guard::Subject;
 use super::state::State;
-use crate::error::Rejection;
 
 /// What is added to an edit's ID. Under its own, an orphan could be mistaken for a retry that was refused.
 const RESTRICTION: u64 = 1;
@@ -31,7 +30,9 @@ impl Chain {
             theirs.iter().find(|(_, it)| is_later(it, start)).map_or(winner.head(), |it| it.0)
         };
         let before_bans = last_before(own.last(), seems_later);
-        for (slot, id, verdict) in self.whole_verdicts_after(fork) {
+        let verdicts = self.whole_verdicts_after(fork);
+        let own_times = verdicts.iter().filter_map(|(.., verdict)| own_time(verdict)).collect();
+        for (slot, id, verdict) in verdicts {
             let stamped =
                 |seen, added| move |edit| (Stamp { seen, id: id.wrapping_add(added) }, edit);
             let restriction =
@@ -41,7 +42,9 @@ impl Chain {
             let group =
                 own.iter().rfind(|it| it.0.slot < slot && matches!(verdict, Verdict::Made(_)));
             let seen = last_before(group, may_be_later);
-            publishes.extend(self.state().still_published(verdict).map(stamped(seen, PUBLISH)));
+            publishes.extend(
+                self.state().still_published(verdict, &own_times).map(stamped(seen, PUBLISH)),
+            );
         }
         publishes.append(&mut restrictions);
         publishes
@@ -56,7 +59,8 @@ impl Chain {
             let Edit::Publish(name, title) = edit else { return None };
             let listed = state.catalogue.titles.get(&name).filter(|it| !it.withdrawn);
             let is_kept = listed.is_some_and(|it| it.layout.object() == title.layout.object())
-                || state.bring_back(name.clone(), title, stamp.seen.slot).is_ok();
+                || title.withdrawn
+ || matches!(state.list_again(name.clone(), title, stamp.seen.slot), Ok(Edit::Publish(_, it)) if !it.withdrawn);
             (!is_kept).then(|| name.owner().unwrap_or(name))
         });
         lost.collect()
@@ -110,36 +114,31 @@ fn may_be_later(one: &Start, other: &Start) -> bool {
     seems_later(one, other) || !one.is_by_clock() || !other.is_by_clock()
 }
 
+/// The release time that a verdict gives a title, other than by a branch's move.
+fn own_time(verdict: &Verdict) -> Option<(Name, Option<u64>)> {
+    let (Verdict::Made(edit) | Verdict::Reinstated(edit)) = verdict else { return None };
+    match edit {
+        Edit::Publish(name, title) => Some((name.clone(), title.release_at)),
+        Edit::Reschedule(name, at) => Some((name.clone(), Some(*at))),
+        _ => None,
+    }
+}
+
 impl State {
-    /// A publish that lost its slot, as it is to be made again.
-    pub(crate) fn bring_back(
+    /// A move does not return, so no title does with a time that only a move had given it.
+    fn still_published(
         &self,
-        name: Name,
-        title: Title,
-        seen: u64,
-    ) -> Result<Edit, Rejection> {
-        if self.has_missed(&name.owner().unwrap_or_else(|| name.clone()), seen) {
-            return Err(Rejection::Withdrawn(name));
-        }
-        self.list_again(name, title, seen)
-    }
-
-    /// Whether a command since `seen` has failed for want of a title. It may have been a withdrawal that was made again
-    /// after a restore, which a lost publish must not undo.
-    fn has_missed(&self, name: &Name, seen: u64) -> bool {
-        let missed = Rejection::UnknownTitle(name.clone());
-        let mut verdicts = self.decided.into_iter();
-        verdicts.any(|(_, (slot, refusal))| *slot > seen && refusal.as_deref() == Some(&missed))
-    }
-
-    fn still_published(&self, verdict: Verdict) -> Option<Edit> {
+        verdict: Verdict,
+        own_times: &BTreeMap<Name, Option<u64>>,
+    ) -> Option<Edit> {
         let (Verdict::Made(Edit::Publish(name, _)) | Verdict::Reinstated(Edit::Publish(name, _))) =
             verdict
         else {
             return None;
         };
-        let title = self.catalogue.titles.get(&name).filter(|title| !title.withdrawn)?;
-        Some(Edit::Publish(name, title.as_ref().clone()))
+        let title = self.catalogue.titles.get(&name)?;
+        let release_at = title.release_at.max(own_times[&name]);
+        Some(Edit::Publish(name, Title { release_at, ..Title::clone(title) }))
     }
 
     fn still_restricted(&self, mut restriction: Edit) -> Option<Edit> {

@@ -6,7 +6,8 @@ use tidecast_wire::token::{Fingerprint, MAX_TOKEN_KEYS, TokenKey};
 
 use super::command::Intent;
 use super::edit::Edit;
-use super::guard::{LastEdits, Subject, subjects};
+use super::entry::Missed;
+use super::guard::{Subject, subjects};
 use super::releases::Builds;
 use super::state::State;
 use crate::error::Rejection;
@@ -46,48 +47,16 @@ impl State {
         Ok([edit].into_iter().chain(following).collect())
     }
 
-    /// What is left of a restriction that lost its slot, without what has been undone since `seen`.
-    pub(crate) fn reinstate(&self, mut restriction: Edit, seen: u64) -> Result<Edit, Rejection> {
-        // What is done to a build is done to its parts.
-        let is_undone = |title: &Name, by: fn(LastEdits) -> u64| {
-            let mut both = [title.clone()].into_iter().chain(title.owner()).map(Subject::Title);
-            both.any(|it| by(self.guard.last(&it)) > seen)
+    /// What an edit asks of a title, if it will be refused for want of that. The fleet may have lost it.
+    pub(crate) fn would_miss(&self, edit: &Edit) -> Option<Missed> {
+        let (title, until) = match edit {
+            Edit::Withdraw(name) => (name.clone(), None),
+            Edit::Reschedule(name, at) => (name.clone(), Some(*at)),
+            _ => return None,
         };
-        let is_granted = |subject: &Subject| self.guard.last(subject).grant > seen;
-        match &mut restriction {
-            Edit::Revoke(consoles) => {
-                consoles.retain(|it| !is_granted(&Subject::Console(it.clone())))
-            }
-            Edit::SetBranch { releases, .. } => {
-                releases.retain(|(title, _)| !is_undone(title, |it| it.timed))
-            }
-            _ => {}
-        }
-        let is_lost = |subject: &Subject| match (subject, restriction.is_ban()) {
-            (Subject::Title(title), true) => is_undone(title, |it| it.grant),
-            (Subject::Title(title), false) => is_undone(title, |it| it.timed),
-            _ => is_granted(subject),
-        };
-        match subjects(&restriction).into_iter().find(is_lost) {
-            Some(subject) => Err(Rejection::Overtaken(subject.to_string())),
-            None => Ok(restriction),
-        }
-    }
-
-    /// A publish that lost its slot, unless its title has been edited since `seen`.
-    pub(crate) fn list_again(
-        &self,
-        name: Name,
-        title: Title,
-        seen: u64,
-    ) -> Result<Edit, Rejection> {
-        let subject = Subject::Title(name.clone());
-        let is_replaced = |build| self.guard.last(&Subject::Title(build)).grant > seen;
-        if self.guard.last(&subject).any > seen || name.owner().is_some_and(is_replaced) {
-            return Err(Rejection::Overtaken(subject.to_string()));
-        }
-        let edit = Edit::Publish(name.clone(), self.listing(name, title)?);
-        self.check(&edit, &self.catalogue).map(|()| edit)
+        let is_unknown =
+            matches!(self.check(edit, &self.catalogue), Err(Rejection::UnknownTitle(_)));
+        is_unknown.then_some(Missed { title, until })
     }
 
     pub(crate) fn has_edited(&self, edit: &Edit) -> bool {
@@ -106,7 +75,7 @@ impl State {
             != (&after.titles, &after.branches, &after.network, &after.token_keys)
     }
 
-    fn check(&self, edit: &Edit, served: &Catalogue) -> Result<(), Rejection> {
+    pub(super) fn check(&self, edit: &Edit, served: &Catalogue) -> Result<(), Rejection> {
         let catalogue = &self.catalogue;
         let title = |name: &Name| {
             catalogue.titles.get(name).ok_or_else(|| Rejection::UnknownTitle(name.clone()))
@@ -165,10 +134,10 @@ impl State {
         }
     }
 
-    fn listing(&self, name: Name, title: Title) -> Result<Title, Rejection> {
+    /// A title with the number that its name has or gets.
+    pub(super) fn numbered(&self, name: Name, title: Title) -> Result<Title, Rejection> {
         let titles = &self.catalogue.titles;
-        let old = titles.get(&name);
-        let title = match old {
+        Ok(match titles.get(&name) {
             Some(old) if let Some(filled) = old.filled_with(&title) => filled,
             Some(old) if old.layout.object() != title.layout.object() => {
                 return Err(Rejection::NameTaken { name, object: old.layout.object() });
@@ -182,8 +151,12 @@ impl State {
                 return Err(Rejection::TooManyChannels(title.plan.channels.len()));
             }
             None => Title { number: titles.len() as u32, withdrawn: false, ..title },
-        };
-        if old.is_some_and(|old| !old.withdrawn) {
+        })
+    }
+
+    pub(super) fn listing(&self, name: Name, title: Title) -> Result<Title, Rejection> {
+        let (titles, title) = (&self.catalogue.titles, self.numbered(name.clone(), title)?);
+        if titles.get(&name).is_some_and(|old| !old.withdrawn) {
             return Ok(title);
         }
         match titles.iter().find(|(_, it)| !it.withdrawn && it.shares_groups_with(&title)) {

@@ -10,7 +10,7 @@ use tidecast_wire::catalogue::{Catalogue, Title};
 use tidecast_wire::ids::{EdgeId, Name};
 
 use super::edit::Edit;
-use super::entry::{Appendix, Body, Place, Start, Verdict};
+use super::entry::{Appendix, Body, Missed, Place, Start, Verdict};
 use super::guard::Guard;
 use super::memory::SpareMemory;
 use super::roster::Members;
@@ -41,6 +41,11 @@ pub struct State {
     pub(crate) limits: MapS<EdgeId, SpareMemory>,
     /// The slot of each branch's last rollback, unless it has gone forward since.
     rollbacks: MapS<Name, u64>,
+    /// The slot in which a branch was last sent to each build.
+    pub(super) targets: MapS<Name, u64>,
+    /// The slot of each title's last [`Missed`] withdrawal, and that of its last such embargo, with the end of it.
+    pub(super) missed_withdrawals: MapS<Name, u64>,
+    pub(super) missed_embargoes: MapS<Name, (u64, u64)>,
     /// The slot in which each edit was decided, by its stamp's ID, with any refusal.
     pub(crate) decided: MapS<u64, (u64, Option<Arc<Rejection>>)>,
 }
@@ -59,6 +64,7 @@ impl State {
         for edit in appendix.repeats.as_ref().map(|it| it.edits(self)).iter().flatten() {
             self.guard.note(edit, place.slot, Some(&self.catalogue));
         }
+        appendix.missed.iter().for_each(|it| self.miss(it, place.slot));
         match body {
             Body::Genesis(first) => {
                 let catalogue = self.catalogue();
@@ -95,7 +101,7 @@ impl State {
         match verdict {
             Verdict::Made(edit) => {
                 self.guard.note(edit, slot, Some(&self.catalogue));
-                self.note_rollback(edit, slot);
+                self.note_move(edit, slot);
                 self.make(edit);
             }
             Verdict::Reinstated(edit) => {
@@ -105,6 +111,13 @@ impl State {
             Verdict::Refused(rejection) => refusal = Some(rejection.clone().into()),
         }
         self.decided.insert_cow(id, (slot, refusal));
+    }
+
+    pub(crate) fn miss(&mut self, Missed { title, until }: &Missed, slot: u64) {
+        match until {
+            Some(at) => _ = self.missed_embargoes.insert_cow(title.clone(), (slot, *at)),
+            None => _ = self.missed_withdrawals.insert_cow(title.clone(), slot),
+        }
     }
 
     /// Makes an edit's [restriction](Edit::restriction), which brings no release or move forward.
@@ -198,8 +211,11 @@ impl State {
         self.rollbacks.get(branch).is_some_and(|it| *it > slot)
     }
 
-    fn note_rollback(&mut self, edit: &Edit, slot: u64) {
+    fn note_move(&mut self, edit: &Edit, slot: u64) {
         let Edit::SetBranch { name, branch, now, .. } = edit else { return };
+        if let Some(to) = branch.as_ref().and_then(|it| it.last_move()) {
+            self.targets.insert_cow(to.build, slot);
+        }
         let old = self.catalogue.branches.get(name).cloned().unwrap_or_default();
         match branch.as_ref().and_then(|new| new.current(*now)) {
             Some(build) if old.current(*now) == Some(build) => {}

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use tidecast_wire::catalogue::Title;
 use tidecast_wire::time::{FleetTime, Time};
 
 use super::agreed::{Agreed, Proposal, Version};
@@ -171,16 +172,30 @@ pub struct Request {
     /// Whether it is a publish from such an entry. A leader that does not know this field takes it for a new one.
     #[serde(default)]
     pub is_lost_publish: bool,
+    /// The title that an orphan withdraws, if its publish was lost too. As a publish, such a leader would serve it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub withdrawn: Option<Box<Title>>,
 }
 
 impl Request {
     pub fn new(stamp: Stamp, Command { edit, intent }: Command) -> Self {
-        Self { stamp, edit, intent, is_orphan: false, is_lost_publish: false }
+        Self { stamp, edit, intent, is_orphan: false, is_lost_publish: false, withdrawn: None }
     }
 
     pub fn orphan((stamp, edit): (Stamp, Edit)) -> Self {
+        let (edit, withdrawn) = match edit {
+            Edit::Publish(name, title) if title.withdrawn => {
+                (Edit::Withdraw(name), Some(title.into()))
+            }
+            other => (other, None),
+        };
         let is_lost_publish = matches!(edit, Edit::Publish(..));
-        Self { is_orphan: !is_lost_publish, is_lost_publish, ..Self::new(stamp, edit.into()) }
+        Self {
+            is_orphan: !is_lost_publish,
+            is_lost_publish,
+            withdrawn,
+            ..Self::new(stamp, edit.into())
+        }
     }
 }
 

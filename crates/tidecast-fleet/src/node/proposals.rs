@@ -103,6 +103,11 @@ impl Node {
                 let seen = Some(request.stamp.seen).filter(|seen| self.chain.contains(*seen));
                 let seen = if host.breaks(Rule::GuardEdits) { Some(state.head) } else { seen };
                 let seen = seen.map_or(0, |seen| seen.slot);
+                if let Some(missed) = state.would_miss(&request.edit).filter(|_| !request.is_orphan)
+                {
+                    state.miss(&missed, state.head.slot + 1);
+                    appendix.missed.push(missed);
+                }
                 let indexes = std::mem::take(&mut request.intent.indexes);
                 let rest = request.intent.rest.take();
                 // What was in force once must not be lost for want of room.
@@ -139,11 +144,14 @@ impl Node {
         host: &dyn Host,
     ) -> Result<Vec<Verdict>, Rejection> {
         match request.edit {
+            Edit::Withdraw(name) if let Some(title) = request.withdrawn => {
+                Ok(vec![Verdict::Reinstated(state.list_again(name, *title, seen)?)])
+            }
             edit if request.is_orphan => {
                 Ok(vec![Verdict::Reinstated(state.reinstate(edit, seen)?)])
             }
             Edit::Publish(name, title) if request.is_lost_publish => {
-                Ok(vec![Verdict::Reinstated(state.bring_back(name, title, seen)?)])
+                Ok(vec![Verdict::Reinstated(state.list_again(name, title, seen)?)])
             }
             Edit::RemoveEdge(edge) if !self.can_spare(&state.members, edge, host.now()) => {
                 Err(Rejection::NeededForQuorum(edge))

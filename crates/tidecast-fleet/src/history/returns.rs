@@ -1,0 +1,87 @@
+//! What the leader takes of the changes that an edge brings back from entries that lost their slots.
+
+use tidecast_wire::catalogue::{Branch, HELD, Title};
+use tidecast_wire::ids::Name;
+
+use super::edit::Edit;
+use super::guard::{LastEdits, Subject, subjects};
+use super::state::State;
+use crate::error::Rejection;
+
+impl State {
+    /// What is left of a restriction, without what has been undone since `seen`.
+    pub(crate) fn reinstate(&self, mut restriction: Edit, seen: u64) -> Result<Edit, Rejection> {
+        // What is done to a build is done to its parts.
+        let is_undone = |title: &Name, by: fn(LastEdits) -> u64| {
+            let mut both = [title.clone()].into_iter().chain(title.owner()).map(Subject::Title);
+            both.any(|it| by(self.guard.last(&it)) > seen)
+        };
+        let is_granted = |subject: &Subject| self.guard.last(subject).grant > seen;
+        let cap = |title: &Name, at: &mut u64| *at = self.due_by_moves(title, seen).min(*at);
+        match &mut restriction {
+            Edit::Revoke(consoles) => {
+                consoles.retain(|it| !is_granted(&Subject::Console(it.clone())))
+            }
+            Edit::Reschedule(title, at) => cap(title, at),
+            Edit::SetBranch { releases, .. } => {
+                releases.retain(|(title, _)| !is_undone(title, |it| it.timed));
+                releases.iter_mut().for_each(|(title, at)| cap(title, at));
+            }
+            _ => {}
+        }
+        let is_lost = |subject: &Subject| match (subject, restriction.is_ban()) {
+            (Subject::Title(title), true) => is_undone(title, |it| it.grant),
+            (Subject::Title(title), false) => is_undone(title, |it| it.timed),
+            _ => is_granted(subject),
+        };
+        match subjects(&restriction).into_iter().find(is_lost) {
+            Some(subject) => Err(Rejection::Overtaken(subject.to_string())),
+            None => Ok(restriction),
+        }
+    }
+
+    /// When a branch that has been sent to a title's build since `seen` comes to it. No older hold outlasts that.
+    fn due_by_moves(&self, title: &Name, seen: u64) -> u64 {
+        let build = whole(title);
+        let arrival = |branch: &Branch| match branch.builds.contains(&build) {
+            true => Some(0),
+            false => branch.arrival(&build, 0),
+        };
+        let is_target = self.targets.get(&build).is_some_and(|slot| *slot > seen);
+        let has_moved = |name: &Name| self.guard.last(&Subject::Branch(name.clone())).grant > seen;
+        let branches = self.catalogue.branches.iter().filter(|it| is_target && has_moved(it.0));
+        branches.filter_map(|it| arrival(it.1)).min().unwrap_or(HELD)
+    }
+
+    /// A publish, unless its title has been edited since `seen`. One that has been withdrawn, in its own history
+    /// or in this one, only binds its name.
+    pub(crate) fn list_again(
+        &self,
+        name: Name,
+        title: Title,
+        seen: u64,
+    ) -> Result<Edit, Rejection> {
+        let subject = Subject::Title(name.clone());
+        let is_replaced = |build| self.guard.last(&Subject::Title(build)).grant > seen;
+        if self.guard.last(&subject).any > seen || name.owner().is_some_and(is_replaced) {
+            return Err(Rejection::Overtaken(subject.to_string()));
+        }
+        let embargo = self.missed_embargoes.get(&whole(&name)).filter(|it| it.0 > seen);
+        let title = Title { release_at: title.release_at.max(embargo.map(|it| it.1)), ..title };
+        let was_missed =
+            self.missed_withdrawals.get(&whole(&name)).is_some_and(|slot| *slot > seen);
+        let title = match title.withdrawn || was_missed {
+            true => Title { withdrawn: true, ..self.numbered(name.clone(), title)? },
+            false => self.listing(name.clone(), title)?,
+        };
+        let edit = Edit::Publish(name, title);
+        self.check(&edit, &self.catalogue).map(|()| edit)
+    }
+}
+
+fn whole(title: &Name) -> Name {
+    title.owner().unwrap_or_else(|| title.clone())
+}
+
+#[cfg(test)]
+mod tests;

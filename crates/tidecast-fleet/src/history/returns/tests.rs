@@ -1,0 +1,138 @@
+use tidecast_trust::ArchiveKey;
+use tidecast_wire::catalogue::{Move, Plan};
+use tidecast_wire::ids::ObjectId;
+use tidecast_wire::layout::Layout;
+use tidecast_wire::secret::Secret;
+
+use super::*;
+use crate::history::chain::Chain;
+use crate::history::command::Intent;
+use crate::history::entry::{Appendix, Body, Genesis, Verdict};
+
+const NOW: u64 = 100;
+const SOON: u64 = 200;
+const LATER: u64 = 300;
+
+#[derive(Clone)]
+struct History(Chain);
+
+impl History {
+    fn new() -> Self {
+        let mut history =
+            Self(Chain::begin(&ArchiveKey::new([1; 32]), Genesis::default(), [0; 12]));
+        history.publish("old", false).set("live", "old", 0);
+        history
+    }
+
+    fn store(&mut self, verdicts: impl IntoIterator<Item = Verdict>, appendix: Appendix) {
+        let body = Body::Verdicts((0..).zip(verdicts).collect());
+        self.0.push(self.0.seal_with(body, appendix, [0; 12])).unwrap();
+    }
+
+    fn ask(&mut self, edit: Edit, hold: bool) -> &mut Self {
+        let (state, mut appendix) = (self.0.state(), Appendix::default());
+        let intent = Intent { time: Some((NOW, NOW)), hold, ..Intent::default() };
+        appendix.missed.extend(state.would_miss(&edit));
+        match state.judge((edit, &intent), state.head.slot, &state.catalogue) {
+            Ok(edits) => self.store(edits.into_iter().map(Verdict::Made), appendix),
+            Err(rejection) => self.store([Verdict::Refused(rejection)], appendix),
+        }
+        self
+    }
+
+    fn publish(&mut self, build: &str, hold: bool) -> &mut Self {
+        let layout = Layout::new(ObjectId([1; 32]), 1000, 16).unwrap();
+        let title = Title::new(layout, Plan::default(), Secret::new([0; 32]));
+        let [part, index] = titles(build).map(|name| Edit::Publish(name, title.clone()));
+        self.ask(part, false).ask(index, hold)
+    }
+
+    fn set(&mut self, branch: &str, build: &str, at: u64) -> &mut Self {
+        let moved = Branch::default().with_move(Move { build: name(build), at }, NOW);
+        let (name, branch) = (name(branch), Some(moved));
+        self.ask(Edit::SetBranch { name, branch, now: NOW, releases: Vec::new() }, false)
+    }
+
+    /// What becomes of the build `new`, if some changes are `lost` and return after others have been made.
+    fn after(self, lost: fn(&mut Self) -> &mut Self, others: fn(&mut Self) -> &mut Self) -> Fate {
+        let (mut loser, mut winner) = (self.clone(), self.clone());
+        for (stamp, edit) in lost(&mut loser).0.orphans(self.0.head(), &others(&mut winner).0) {
+            let (state, seen) = (winner.0.state(), stamp.seen.slot);
+            let taken = match edit {
+                Edit::Publish(name, title) => state.list_again(name, title, seen),
+                restriction => state.reinstate(restriction, seen),
+            };
+            winner.store(taken.map(Verdict::Reinstated), Appendix::default());
+        }
+        let [part, index] =
+            titles("new").map(|it| match winner.0.state().catalogue.titles.get(&it) {
+                None => Fate::Absent,
+                Some(title) if title.withdrawn => Fate::Withdrawn,
+                Some(title) => Fate::OutAt(title.release_at.unwrap_or(0).max(NOW)),
+            });
+        assert_eq!(part, index);
+        index
+    }
+}
+
+#[derive(Debug, PartialEq)]
+enum Fate {
+    Absent,
+    Withdrawn,
+    OutAt(u64),
+}
+
+fn name(text: &str) -> Name {
+    text.parse().unwrap()
+}
+
+fn titles(build: &str) -> [Name; 2] {
+    [name(build).part(ObjectId([1; 32])).unwrap(), name(build)]
+}
+
+#[test]
+fn a_held_build_returns_held_since_its_move_does_not() {
+    let fate = History::new().after(|it| it.publish("new", true).set("live", "new", SOON), |it| it);
+    assert_eq!(fate, Fate::OutAt(HELD));
+}
+
+#[test]
+fn a_call_off_that_returns_holds_its_build_until_a_newer_move() {
+    let mut history = History::new();
+    history.publish("new", true).set("live", "new", SOON);
+    let fate = history.after(|it| it.set("live", "old", 0), |it| it.set("us", "new", LATER));
+    assert_eq!(fate, Fate::OutAt(LATER));
+}
+
+#[test]
+fn a_hold_that_returns_stops_no_build_that_was_let_out_since() {
+    let fate = History::new().after(|it| it.publish("new", true), |it| it.publish("new", false));
+    assert_eq!(fate, Fate::OutAt(NOW));
+
+    let mut history = History::new();
+    history.publish("new", false);
+    let fate = history.after(
+        |it| it.ask(Edit::Reschedule(name("new"), LATER), false),
+        |it| it.set("live", "new", 0),
+    );
+    assert_eq!(fate, Fate::OutAt(NOW));
+}
+
+#[test]
+fn a_withdrawal_in_either_history_leaves_the_name_bound() {
+    fn withdraw(history: &mut History) -> &mut History {
+        history.ask(Edit::Withdraw(name("new")), false)
+    }
+    let before = History::new().after(|it| withdraw(it.publish("new", false)), |it| it);
+    let since = History::new().after(|it| it.publish("new", false), withdraw);
+    assert_eq!([before, since], [Fate::Withdrawn, Fate::Withdrawn]);
+}
+
+#[test]
+fn other_refused_commands_let_a_publish_return_but_no_sooner_than_they_asked() {
+    let fate = History::new().after(
+        |it| it.publish("new", false),
+        |it| it.set("live", "new", 0).ask(Edit::Reschedule(name("new"), LATER), false),
+    );
+    assert_eq!(fate, Fate::OutAt(LATER));
+}
