@@ -5,7 +5,6 @@
 
 use std::collections::BTreeMap;
 use std::path::Path;
-use std::time::Duration;
 
 use rcgen::{
     BasicConstraints, CertificateParams, CertificateRevocationListParams, DnType,
@@ -51,11 +50,10 @@ impl Signer {
         &self,
         holder: &str,
         role: Option<Role>,
-        (age, life): (Age, Duration),
+        (age, end): (Age, Option<OffsetDateTime>),
     ) -> Result<KeyAndCertificate, Error> {
         let mut params = params_named(holder, age);
         params.use_authority_key_identifier_extension = true;
-        let end = life.try_into().ok().and_then(|life| OffsetDateTime::now_utc().checked_add(life));
         params.not_after = end.map_or(never(), |end| end.min(never()));
         let name = role.map_or(holder.to_owned(), Role::name);
         params.subject_alt_names.push(SanType::DnsName(name.try_into()?));

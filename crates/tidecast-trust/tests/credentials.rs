@@ -3,10 +3,12 @@
 mod fixture;
 
 use std::fs;
+use std::time::{Duration, SystemTime};
 
 use fixture::fleet;
 use tidecast_trust::{
-    CERTIFICATE_LIFE, Certificate, Credentials, EdgeConfig, FleetDir, ForeignList, Role, Serial,
+    CERTIFICATE_LIFE, Certificate, Credentials, EdgeConfig, FleetDir, ForeignList, Heard, Role,
+    Serial,
 };
 use tidecast_wire::ids::EdgeId;
 
@@ -116,4 +118,14 @@ fn a_folder_that_has_missed_a_cutoff_does_not_replace_a_good_key_with_a_revoked_
         fs::remove_file(fleet.path().join(file)).unwrap();
     }
     assert!(!revoked.contains(&issue().unwrap()));
+}
+
+#[test]
+fn a_certificates_life_counts_from_the_fleets_time() {
+    let ((_scratch, mut fleet), hour) = (fleet(), Duration::from_secs(3600));
+    for time in [SystemTime::now() - 100 * hour, SystemTime::now() + 100 * hour] {
+        fleet.hear(Heard { time: Some(time), ..Heard::default() });
+        let certificate = fleet.renew(EDGE, hour).unwrap().certificate().unwrap();
+        assert_eq!(certificate.time_left(time).map(|left| left.as_secs() / 60), Some(60));
+    }
 }

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 use std::str::FromStr;
 use std::thread;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use clap::{ArgGroup, Args, Subcommand};
@@ -157,8 +157,7 @@ fn survey(fleet: &FleetDir) -> Result<Vec<Listed>> {
     let shown = Vec::from_iter(reports.iter().filter_map(|report| report.certificate.clone()));
     let (record, revoked, own) =
         (fleet.record()?, fleet.revocations()?, fleet.admin_certificate()?);
-    let is_good =
-        |it: &&Certificate| !revoked.contains(it) && it.time_left(SystemTime::now()).is_some();
+    let is_good = |it: &&Certificate| !revoked.contains(it) && it.time_left(fleet.now()).is_some();
     let listed = |certificate: &Certificate| {
         let is_sibling = |other: &&Certificate| other.holder == certificate.holder;
         let others =
@@ -339,11 +338,14 @@ pub fn revoke(
     serials: &[Serial],
     shut_out: &[EdgeId],
 ) -> Result<()> {
-    if serials.is_empty() {
+    if !serials.is_empty() {
+        client.still_spare()?;
+        fleet.revoke(serials)?;
+    }
+    // Even with nothing new, the fleet may lack what an earlier run left in the folder.
+    if fleet.revocations()?.to_pem().is_empty() {
         return Ok(());
     }
-    client.still_spare()?;
-    fleet.revoke(serials)?;
     // Each of the two waits a few seconds for an edge that is down.
     let leaves_majority = 2 * shut_out.len() < fleet.edges().len();
     let (spread, archived) = thread::scope(|scope| {

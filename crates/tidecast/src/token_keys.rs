@@ -145,12 +145,19 @@ fn is_shared<'a>(
 }
 
 /// No token is signed with the new key before every edge that is up trusts it. After a failure, the
-/// same command goes on with the same key.
+/// same command goes on with the same key, unless the fleet has removed that.
 fn rotate(option: &FleetOption) -> Result<()> {
     let (mut fleet, _lock) = option.open_to_change()?;
-    let new = fleet.next_token_key()?;
+    let mut new = fleet.next_token_key()?;
     let old = fleet.token_public_key().fingerprint();
-    option.change(|client| Ok(client.add_token_keys(vec![new.clone().into()])?))?;
+    option.change(|client| {
+        let is_trusted = client.committed_token_keys()?.contains_key(&new.fingerprint());
+        if !is_trusted && client.has_edited(Edit::RemoveTokenKey(new.fingerprint()))? {
+            fleet.discard_next_token_key()?;
+            new = fleet.next_token_key()?;
+        }
+        Ok(client.add_token_keys(vec![new.clone().into()])?)
+    })?;
     fleet.adopt_next_token_key()?;
     say!("token.key is now the key {}. Give it to whatever issues tokens.", new.fingerprint())?;
     if old != new.fingerprint() {

@@ -173,6 +173,11 @@ fn objection(status: &Status, edge: EdgeId, step: Step) -> Option<String> {
             ));
         }
     }
+    let mut all = status.edges.iter().map(|it| &it.id);
+    let is_last = !all.any(|it| stays(&it) && status.keeps_titles(*it));
+    if is_last && status.is_dependable(edge) && status.keeps_titles(edge) {
+        return Some("no edge that serves would be left".into());
+    }
     let (others, needed) =
         (|| last_set.iter().filter(|voter| **voter != edge), needed_of(&last_set));
     status.titles.iter().filter(|title| !title.withdrawn).find_map(|title| {
@@ -207,6 +212,15 @@ mod tests {
         for step in [Step::Stop, Step::Remove] {
             let is_needed = [0, 1, 2].map(|edge| objection(&status, EdgeId(edge), step).is_some());
             assert_eq!(is_needed, [true, false, false]);
+        }
+    }
+
+    #[test]
+    fn the_last_edge_that_serves_is_needed_even_with_no_titles() {
+        let status = status::tests::serving(3, |id, report| report.fleet.only_votes = id < 2);
+        for step in [Step::Stop, Step::Remove] {
+            let is_needed = [0, 2].map(|edge| objection(&status, EdgeId(edge), step).is_some());
+            assert_eq!(is_needed, [false, true]);
         }
     }
 

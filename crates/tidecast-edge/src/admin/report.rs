@@ -235,12 +235,13 @@ impl TitleStatus {
         store: &Store,
         stats: &Stats,
     ) -> Vec<Self> {
-        let edge = fleet.status().edge;
+        let FleetStatus { edge, only_votes, .. } = fleet.status();
         let missing = store.missing_objects().borrow().clone();
         let outcomes = stats.outcomes();
         let is_readable = store.disk_health().failing.is_none();
         let titles = titles.map(|(name, title)| {
-            let copy = store.object(&title.layout.stored());
+            // No edge fetches from one that only votes, so what that has kept is no copy.
+            let copy = store.object(&title.layout.stored()).filter(|_| !only_votes);
             Self {
                 consoles: stats.downloads(title.number),
                 completed: outcomes.titles.get(name).copied().unwrap_or(0),

@@ -3,7 +3,6 @@
 use std::fs::{self, File};
 use std::net::SocketAddr;
 use std::path::{Component, Path, PathBuf};
-use std::time::Duration;
 
 use super::{FleetDir, create_private_folder};
 use crate::{ARCHIVE_SERVER_NAME, ArchiveAddress, ArchiveConfig, ArchiveKey, Error, config_edits};
@@ -80,7 +79,7 @@ impl FleetDir {
         listen: SocketAddr,
     ) -> Result<ArchiveConfig, Error> {
         let identity =
-            self.signer()?.issue(ARCHIVE_SERVER_NAME, None, (Default::default(), Duration::MAX))?;
+            self.signer()?.issue(ARCHIVE_SERVER_NAME, None, (Default::default(), None))?;
         let (draft, authority) = (unfinished(folder)?, self.manifest.authority.clone());
         create_private_folder(&draft)?;
         let config = ArchiveConfig::create(&draft, listen, authority, &identity)?;

@@ -100,7 +100,7 @@ impl FleetDir {
         let issued = self.signer()?.issue(
             holder,
             Role::of_holder(holder),
-            (informed.next_age(holder)?, life),
+            (informed.next_age(holder)?, self.end_of(life)),
         )?;
         create_private_folder(folder)?;
         // The manifest shows a second try that the folder is this fleet's.
@@ -171,8 +171,11 @@ impl FleetDir {
         life: Duration,
     ) -> Result<KeyAndCertificate, Error> {
         let (certificate, key) = self.files_of(role);
-        let issued =
-            signer.issue(&role.name(), Some(role), (self.next_age(&role.name())?, life))?;
+        let issued = signer.issue(
+            &role.name(),
+            Some(role),
+            (self.next_age(&role.name())?, self.end_of(life)),
+        )?;
         if certificate.parent().is_some_and(Path::exists) {
             issued.write(&certificate, &key)?;
             if role != Role::Admin {
@@ -180,6 +183,15 @@ impl FleetDir {
             }
         }
         Ok(issued)
+    }
+
+    /// The time by which certificates are judged: the fleet's, or this machine's if no edge has told that.
+    pub fn now(&self) -> SystemTime {
+        self.heard.time.unwrap_or_else(SystemTime::now)
+    }
+
+    fn end_of(&self, life: Duration) -> Option<OffsetDateTime> {
+        OffsetDateTime::from(self.now()).checked_add(life.try_into().ok()?)
     }
 
     fn next_age(&self, holder: &str) -> Result<Age, Error> {

@@ -371,6 +371,12 @@ impl FleetDir {
             .try_for_each(|path| config_edits::set(&path, "token_public_key", &spelt))?;
         self.save()?;
         write_private(&self.path.join(TOKEN_KEY), &Zeroizing::new(read_text(&next)?))?;
+        self.discard_next_token_key()
+    }
+
+    /// Deletes the key that was to replace `token.key`.
+    pub fn discard_next_token_key(&self) -> Result<(), Error> {
+        let next = self.path.join(NEXT_TOKEN_KEY);
         fs::remove_file(&next).map_err(|cause| Error::io(&next, cause))
     }
 

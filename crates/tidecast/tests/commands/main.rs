@@ -39,4 +39,5 @@ mod temporary_rows;
 mod tokens;
 mod unconfirmed;
 mod upgrade;
+mod voters;
 mod watching;

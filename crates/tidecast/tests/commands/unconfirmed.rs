@@ -86,3 +86,20 @@ fn letting_in_a_console_that_is_back_in_makes_an_entry_that_defeats_a_delayed_ba
     assert_eq!(work.run("unrevoke --fleet fleet den"), "Let 0 consoles back in\n");
     assert!(client.head().unwrap() > before);
 }
+
+#[test]
+fn superseded_certificates_are_unconfirmed_however_often_they_are_revoked_in_an_outage() {
+    let (work, _up) = Workdir::with_fleet();
+    work.run("certificate renew --fleet fleet admin");
+    in_an_outage(&work, ["certificate revoke --superseded"; 2]);
+}
+
+#[test]
+fn a_rotation_that_is_run_again_trusts_no_key_that_was_removed_meanwhile() {
+    let (work, _up) = Workdir::with_fleet();
+    in_an_outage(&work, ["token-key rotate"]);
+    let next = FleetDir::open(work.path("fleet")).unwrap().next_token_key().unwrap().fingerprint();
+    work.run(&format!("token-key remove --fleet fleet {next}"));
+    work.run("token-key rotate --fleet fleet");
+    assert!(!work.run("token-key list --fleet fleet").contains(&next.to_string()));
+}
