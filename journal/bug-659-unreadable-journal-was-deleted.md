@@ -10,4 +10,4 @@
 
 **Cost.** A damaged journal may cost a download of every changed file.
 
-**Test.** `a_journal_stays_if_it_cannot_be_read_and_until_the_folder_is_whole_if_it_is_damaged`.
+**Test.** `a_journal_stays_if_it_cannot_be_read_and_until_the_folder_is_whole_if_it_is_damaged`, and `tests/known-issues/installs/read-error-deletes-the-journal.py`. The tester's script watched the pack lose blocks under its own name, which [bug 655](bug-655-update-acted-on-an-old-look.md) forbids, so this one watches it in the work folder.

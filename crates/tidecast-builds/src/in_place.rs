@@ -9,10 +9,10 @@ use std::sync::Arc;
 
 use rustix::fs::{Advice, CWD, fadvise};
 use tidecast_console::lease::{Lease, is_open_elsewhere};
-use tidecast_console::proof::{Proof, RUN, Stamp, sync_folder};
+use tidecast_console::proof::{Proof, RUN, Stamp};
 use tidecast_console::{
     BlockReader, BlockSet, Control, Layout, ObjectId, ProvenBlock, Sink, SinkError, WaitingBlocks,
-    index_mark, is_disk_full,
+    index_mark, is_disk_full, sync_folder_of,
 };
 
 use crate::disk::users;
@@ -99,7 +99,7 @@ impl InPlaceSink {
             let Ok(bytes) = proof.read_at(offset, RUN) else { return Ok(None) };
             hasher.update(bytes);
         }
-        sync_folder(File::open(self.path.parent().expect("a file is in a folder"))?)?;
+        sync_folder_of(&self.path)?;
         let is_right = hasher.finalize() == layout.object().0 && proof.holds(CWD, &self.path)?;
         Ok(is_right.then_some(proof.stamp()))
     }

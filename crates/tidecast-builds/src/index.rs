@@ -37,6 +37,10 @@ pub struct Index {
     /// which of them is in a folder that it has no record of.
     #[n(5)]
     pub earlier: Vec<(BuildId, Part)>,
+    /// The builds that its studio has said are versions of the same game, if it named any. Patches show
+    /// no such thing, since `publish` also guesses their bases from names.
+    #[n(6)]
+    pub kin: Option<Vec<BuildId>>,
 }
 
 /// A title that turns one build into another.
@@ -81,6 +85,8 @@ impl Index {
     pub const MAX_PATCHES: usize = 48;
     /// The most earlier builds that an index lists.
     pub const MAX_EARLIER: usize = 8;
+    /// The most [kin](Self::kin) that an index lists.
+    pub const MAX_KIN: usize = 16;
     /// The longest index.
     pub const MAX_BYTES: u64 = index_mark::MAX_BYTES;
 

@@ -1,9 +1,11 @@
 //! A file that is updated where it is. No fleet takes part.
 
-use std::fs::{self, File};
+use std::fs::{self, File, Permissions};
 use std::io::ErrorKind;
+use std::os::unix::fs::PermissionsExt;
 use std::path::PathBuf;
 
+use rustix::thread::{CapabilitySet, CapabilitySets, capabilities, set_capabilities};
 use tempfile::TempDir;
 use tidecast_builds::InPlaceSink;
 use tidecast_console::{FileSink, Layout, ProvenBlock, Sink, SinkError, index_mark};
@@ -109,4 +111,23 @@ fn an_atomic_update_changes_one_sector_or_nothing() {
         assert_eq!(outcome.is_ok(), is_atomic);
         assert!(fs::read(&path).unwrap() == if is_atomic { &new } else { OLD });
     }
+}
+
+#[test]
+fn a_folder_that_cannot_be_listed_takes_a_download_of_either_kind() {
+    let (folder, path) = installed();
+    let set_mode = |mode| fs::set_permissions(&folder, Permissions::from_mode(mode)).unwrap();
+    set_mode(0o300);
+    let as_a_plain_user = || {
+        let rights = capabilities(None).unwrap();
+        set_capabilities(None, CapabilitySets { effective: CapabilitySet::empty(), ..rights })
+            .unwrap();
+        assert!(fs::read_dir(&folder).is_err());
+        download(&mut InPlaceSink::new(&path).unwrap(), NEW).unwrap();
+        assert!(fs::read(&path).unwrap() == NEW);
+        download(&mut FileSink::new(&path).unwrap(), OLD).unwrap();
+        assert!(fs::read(&path).unwrap() == OLD);
+    };
+    std::thread::scope(|scope| drop(scope.spawn(as_a_plain_user)));
+    set_mode(0o700);
 }

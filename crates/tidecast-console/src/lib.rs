@@ -65,6 +65,8 @@ pub use tidecast_wire::keys::ChannelKey;
 pub use tidecast_wire::layout::Layout;
 pub use tidecast_wire::proof::ProvenBlock;
 pub use tidecast_wire::refusal::Refusal;
+#[doc(hidden)]
+pub use work_file::sync_folder_of;
 
 /// Nothing here is left half changed by a panic, so a poisoned lock is as good as any.
 fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {

@@ -8,10 +8,11 @@ use std::fs::File;
 use std::io::{self, ErrorKind};
 use std::ops::Range;
 use std::os::fd::AsFd;
+use std::path::Path;
 use std::sync::Arc;
 
 use rustix::fs::{
-    AtFlags, FileType, Mode, OFlags, StatxFlags, fstat, fsync, openat, statx, syncfs,
+    AtFlags, FileType, Mode, OFlags, StatxFlags, fstat, fstatfs, fsync, open, openat, statx, syncfs,
 };
 use rustix::io::Errno;
 use rustix::time::{ClockId, clock_gettime};
@@ -187,8 +188,22 @@ impl Synced {
 }
 
 /// Makes the names in a folder survive a power cut.
-pub fn sync_folder(folder: impl AsFd) -> io::Result<()> {
+pub(crate) fn sync_folder(folder: impl AsFd) -> io::Result<()> {
     sync(reopen(folder)?)
+}
+
+/// The same for a folder that can't be listed, and so can't be opened. Its whole file system is synced,
+/// through a file with no name or else through `file`.
+pub(crate) fn sync_unlisted_folder(folder: &Path, file: &Path) -> io::Result<()> {
+    const FUSE: u32 = 0x6573_5546;
+    let open = |path, flags| open(path, flags | OFlags::CLOEXEC, Mode::empty());
+    let inside = open(folder, OFlags::TMPFILE | OFlags::WRONLY)
+        .or_else(|_| open(file, OFlags::RDONLY | OFlags::NOFOLLOW | OFlags::NONBLOCK));
+    match inside {
+        // FUSE would ignore the call.
+        Ok(inside) if fstatfs(&inside)?.f_type as u32 != FUSE => Ok(syncfs(inside)?),
+        _ => Err(Errno::ACCESS.into()),
+    }
 }
 
 /// A descriptor that only stands for a path can't be synced.

@@ -235,7 +235,13 @@ pub fn next_data(file: &File, offset: u64) -> Option<u64> {
 pub fn sync_folder_of(path: &Path) -> io::Result<()> {
     let path = std::path::absolute(path)?;
     let folder = path.parent().expect("it ends in a name");
-    File::open(folder).and_then(proof::sync_folder).map_err(naming("can't sync", folder))
+    let synced = match File::open(folder) {
+        Err(denied) if denied.kind() == io::ErrorKind::PermissionDenied => {
+            proof::sync_unlisted_folder(folder, &path)
+        }
+        opened => opened.and_then(proof::sync_folder),
+    };
+    synced.map_err(naming("can't sync", folder))
 }
 
 /// Adds to an error what was being done, and to which file.

@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
-"""Another game replaces the installed one, if their names differ only in a word of digits.
+"""Another game must not replace the installed one, though their names differ only in digits. It must pass.
 
-Expected: a build that shares no path and no byte with the installed one is refused, with nothing changed.
-With CONTROL=1 the names differ in a letter too.
+Expected: a build that shares no path and no byte with the installed one is refused, with nothing changed,
+unless it was published --from that one. With CONTROL=1 the names differ in a letter too.
 """
 
 from folders_lib import CONTROL, MB, bug, differences, fine, get, install, main, noise, publish
@@ -17,7 +17,12 @@ def body():
     code, _ = get(other, "game")
     if gone := differences("game", game):
         bug(f"get {other} exited {code} and deleted {gone}")
-    fine("the game is whole")
+    remake = {"remade/all.pak": noise("remade", MB)}
+    publish("sku-30001", remake, "--from", "sku-10442")
+    for name, build in ("sku-30001", remake), ("sku-10442", game):
+        if get(name, "game")[0] or differences("game", build):
+            bug(f"{name} was refused, though the studio had declared it a version")
+    fine("the game was whole until a version of it was asked for")
 
 
 main(body)

@@ -10,11 +10,12 @@ use cap_std::fs::{
     Dir, DirBuilder, DirBuilderExt, Metadata, MetadataExt, OpenOptions, OpenOptionsExt,
     Permissions, PermissionsExt,
 };
-use rustix::fs::{Access, AtFlags, FallocateFlags, OFlags, RenameFlags};
+use rustix::fs::{Access, AtFlags, FallocateFlags, OFlags};
 use rustix::io::Errno;
 use tidecast_console::proof::{Proof, Synced};
 use twox_hash::XxHash3_64;
 
+use super::moves::move_if_free;
 use super::operations::{Change, Disk, FileStat, Proven, Room, Stat, Traces, User};
 use super::parents::Parents;
 use super::records::{self, if_present, replace};
@@ -162,7 +163,11 @@ impl Folder {
                 self.note_change(to);
                 let (to_dir, to_name) = self.parents.of(to)?;
                 match change {
-                    Change::MoveTo(_) => rename_if_free((&dir, name), (&to_dir, to_name)),
+                    Change::MoveTo(_) => move_if_free(
+                        (&dir, name),
+                        (&to_dir, to_name),
+                        Path::new(path).starts_with(WORK),
+                    ),
                     _ => dir.rename(name, &to_dir, to_name),
                 }
             }
@@ -337,23 +342,6 @@ impl Disk for Folder {
             return Ok(());
         }
         replace(&self.path.join(INNER_RECORD), record).map_err(cant("write", INNER_RECORD))
-    }
-}
-
-fn rename_if_free((dir, name): (&Dir, &str), (to_dir, to): (&Dir, &str)) -> io::Result<()> {
-    match rustix::fs::renameat_with(dir, name, to_dir, to, RenameFlags::NOREPLACE) {
-        // NFS and much of FUSE lack that flag.
-        Err(Errno::INVAL | Errno::NOSYS | Errno::OPNOTSUPP) => {
-            match if_present(to_dir.symlink_metadata(to))? {
-                Some(_) => Err(Errno::EXIST.into()),
-                None => dir.rename(name, to_dir, to),
-            }
-        }
-        Err(Errno::XDEV) => {
-            let why = "it is on another mount than the rest of the game";
-            Err(io::Error::new(ErrorKind::CrossesDevices, why))
-        }
-        outcome => Ok(outcome?),
     }
 }
 

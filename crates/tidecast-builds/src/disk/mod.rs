@@ -2,6 +2,7 @@
 
 mod extents;
 mod folder;
+mod moves;
 mod operations;
 mod parents;
 mod records;

@@ -62,7 +62,7 @@ pub enum Change<'a> {
     Punch(Range<u64>),
     /// Sets the permissions.
     SetMode(u16),
-    /// Moves a file to this path, and fails if anything is there.
+    /// Moves a file to this path, and fails if anything is there. One of the two must be in the work folder.
     MoveTo(&'a str),
     /// Moves a file to this path, in place of any other.
     Replace(&'a str),

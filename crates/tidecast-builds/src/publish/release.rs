@@ -12,6 +12,7 @@ use super::tally::Report;
 use crate::cipher::Derivation;
 use crate::error::{Error, Result, cant};
 use crate::index::{Index, Part, Patch};
+use crate::manifest::BuildId;
 
 /// The titles of one build, as files that last as long as this does.
 pub struct Release<'a> {
@@ -79,9 +80,9 @@ impl<'a> Release<'a> {
         let path = folder.path().join("full");
         let full = packer::write(None, (build, name), (&path, encryption), report)?;
         let parts = vec![(full.clone(), path)];
-        let (patches, earlier) = Default::default();
+        let (patches, earlier, kin) = Default::default();
         let index =
-            Index { build: build.id(), size: build.size(), serial: 1, full, patches, earlier };
+            Index { build: build.id(), size: build.size(), serial: 1, full, patches, earlier, kin };
         Ok(Self { build, index, inherited: Vec::new(), parts, folder, encryption, report })
     }
 
@@ -100,6 +101,20 @@ impl<'a> Release<'a> {
     /// Only puts it after that build, whose name it does not give away.
     pub fn come_after(&mut self, earlier: &Index) {
         self.index.serial = self.index.serial.max(earlier.serial.saturating_add(1));
+    }
+
+    /// Records the studio's word that `old` is a version of the same game, as are those that its index has such
+    /// a word of. Either build may then replace the other in a folder, however little they share.
+    pub fn declare_version_of(&mut self, old: BuildId, its_index: Option<&Index>) {
+        let kin = self.index.kin.get_or_insert_default();
+        kin.retain(|other| *other != old);
+        kin.insert(0, old);
+        for further in its_index.iter().flat_map(|index| index.kin.iter().flatten()) {
+            if !kin.contains(further) {
+                kin.push(*further);
+            }
+        }
+        kin.truncate(Index::MAX_KIN);
     }
 
     /// Makes a patch for consoles that have `old`, and returns its length. With `None`, it would

@@ -23,6 +23,8 @@ const TRIAL: &str = ".tidecast-trial";
 /// Something that leaves its place, as it was when that was decided.
 struct Departure {
     from: String,
+    /// Its place in the work folder, through which even a file that is kept must pass.
+    slot: String,
     to: String,
     found: Stat,
     hashes: Hashes,
@@ -96,6 +98,7 @@ fn choose_destinations(
         while is_promised(&to) {
             to = slot(&to);
         }
+        let slot = to.clone();
         let changed = || Error::Changed(place.clone());
         let found = site.disk.stat(place)?.ok_or_else(changed)?;
         let whose = claim(site, journal, (place, place), &found)?;
@@ -121,8 +124,8 @@ fn choose_destinations(
         };
         let path = place.clone();
         replaced.extend((leaver.whose != Whose::Build).then_some(Replaced { path, kept_as }));
-        promised.insert(folded(&to));
-        departures.push(Departure { from: place.clone(), to, found, hashes });
+        promised.extend([folded(&slot), folded(&to)]);
+        departures.push(Departure { from: place.clone(), slot, to, found, hashes });
     }
     Ok((departures, replaced))
 }
@@ -163,7 +166,10 @@ fn actions(
         trials.extend(gaining.contains(folder).then(|| Action::Try(join(folder, TRIAL))));
     }
     actions.extend(trials);
-    actions.extend(departures.iter().map(|it| Action::Move(it.from.clone(), it.to.clone())));
+    for Departure { from, slot, to, .. } in departures {
+        actions.push(Action::Move(from.clone(), slot.clone()));
+        actions.extend((slot != to).then(|| Action::Move(slot.clone(), to.clone())));
+    }
     for folder in &survey.emptied {
         let Some(Stat::Folder(mode)) = site.disk.stat(folder)? else { continue };
         actions.push(Action::RemoveFolder(folder.clone(), mode));

@@ -64,7 +64,7 @@ impl Disk for Guard<'_> {
             Change::Replace(replaced) => (change, Some(replaced)),
             Change::MoveTo(new) => {
                 *to = self.spelling.of(new).into_owned();
-                (Change::MoveTo(to), None)
+                (Change::MoveTo(to), Some(path).filter(|_| !is_in_work(new)))
             }
             Change::SetMode(_) | Change::MakeFolder | Change::Link(_) | Change::RemoveIfEmpty => {
                 (change, None)

@@ -109,7 +109,7 @@ impl Journal {
         if extra.is_empty() {
             journal.notes.was_changed_in_place = true;
             let build = title.as_ref().map(|title| title.owner.clone());
-            journal.notes.names = build.is_some().then_some(Names { build, branch: None });
+            journal.notes.names = build.is_some().then_some(Names { build, ..Names::default() });
             journal.notes.route.extend(title.map(|title| (journal.target.id(), title)));
         } else if let Ok((notes, builds)) = minicbor::decode::<(Notes, Vec<ByteVec>)>(&extra) {
             let mut builds = builds.iter().map(|it| Rc::new(unpack(it).unwrap_or_default()));

@@ -5,9 +5,9 @@ use std::collections::HashSet;
 use minicbor::{Decode, Encode};
 use tidecast_wire::ids::Name;
 
-use crate::manifest::{Entry, Manifest, PieceHash, folded, name_of, parent};
+use crate::manifest::{BuildId, Entry, Manifest, PieceHash, folded, name_of, parent};
 
-/// What a build is called, as far as that is known.
+/// What a build is called and what it is a version of, as far as that is known.
 #[derive(Clone, Default, Encode, Decode)]
 pub struct Names {
     #[n(0)]
@@ -15,6 +15,19 @@ pub struct Names {
     /// The branch that it was asked for by.
     #[n(1)]
     pub branch: Option<Name>,
+    /// Its index's [kin](crate::Index::kin).
+    #[n(2)]
+    pub kin: Vec<BuildId>,
+}
+
+/// What the patches say of two builds. A link alone proves nothing, as `publish` links any builds whose
+/// names agree up to their first digit, such as `sku-10442` and `sku-20917`.
+#[derive(Clone, Copy)]
+pub struct Links {
+    /// A patch or an index links the two.
+    pub follows: bool,
+    /// Patches make most of the new build from the old one's bytes.
+    pub saves_half: bool,
 }
 
 /// How much of the old build's bytes, and of its files, something is true of.
@@ -23,14 +36,17 @@ struct Share {
     files: f64,
 }
 
-/// `follows` says that a patch or an index links the two. That is not enough alone, as `publish` links
-/// any builds whose names agree up to their first digit, such as `kestrel-1.0` and `kestrel-1.0-maps`.
+/// The studio's word settles it, by a branch or by `--from`. Without that, the files must show it.
 pub fn are_versions(
     (old, old_names): (&Manifest, &Names),
     (new, new_names): (&Manifest, &Names),
-    follows: bool,
+    Links { follows, saves_half }: Links,
 ) -> bool {
-    if old_names.branch.is_some() && old_names.branch == new_names.branch {
+    let family = |build: &Manifest, names: &Names| -> HashSet<_> {
+        names.kin.iter().copied().chain([build.id()]).collect()
+    };
+    let is_declared = !family(old, old_names).is_disjoint(&family(new, new_names));
+    if is_declared || old_names.branch.is_some() && old_names.branch == new_names.branch {
         return true;
     }
     let names = old_names.build.as_ref().zip(new_names.build.as_ref());
@@ -48,9 +64,10 @@ pub fn are_versions(
     if kept >= 0.5 {
         true
     } else if agree(series) == Some(true) {
-        follows || kept + like_path.files > 0.0
-    } else if agree(studio) == Some(false) {
-        // Two studios' games have one layout if they have one engine. So only `--from` makes them kin.
+        saves_half || kept + like_path.files > 0.0
+    } else if agree(product).or(agree(studio)) == Some(false) {
+        // Two games have one layout if they have one engine. An index of 0.5 declares nothing, but only
+        // `--from` linked such names.
         has_same_layout && follows && agree(|name| Some(stem(name).into())) == Some(false)
     } else {
         has_same_layout || follows && same_path.files > 0.5
@@ -76,12 +93,24 @@ fn pattern(path: &str) -> PieceHash {
     folded(&format!("{}/{start}.{extension}", parent(path)))
 }
 
-/// The same for `kestrel-1.0` and `kestrel-v2.0.1`, but not for `sku104-1.0` and `sku209-1.0`.
+/// The same for `kestrel-1.0` and `kestrel-v2.0.1`, but not for `sku-104-1.0` and `sku-209-1.0`.
 fn series(name: &str) -> Option<String> {
-    let is_version = |word: &str| {
-        word.trim_start_matches('v').chars().all(|it| it.is_ascii_digit() || it == '.')
-    };
-    Some(Vec::from_iter(name.split(['-', '_', '/', ' ']).filter(|it| !is_version(it))).join("-"))
+    Some(Vec::from_iter(words(name).filter(|word| !is_version(word))).join("-"))
+}
+
+/// What comes before the version, if there is one.
+fn product(name: &str) -> Option<String> {
+    Some(Vec::from_iter(words(name).take(words(name).position(is_version)?)).join("-"))
+}
+
+fn words(name: &str) -> impl Iterator<Item = &str> {
+    name.split(['-', '_', '/', ' '])
+}
+
+/// A bare number is none, since it may be a product's code.
+fn is_version(word: &str) -> bool {
+    let number = word.strip_prefix('v').or(word.contains('.').then_some(word));
+    number.is_some_and(|it| !it.is_empty() && it.chars().all(|it| it.is_ascii_digit() || it == '.'))
 }
 
 fn studio(name: &str) -> Option<String> {

@@ -27,7 +27,7 @@ use std::collections::HashMap;
 use std::rc::Rc;
 
 use journal::{Journal, Notes};
-use kinship::Names;
+use kinship::{Links, Names};
 use recognise::share_present;
 use record::Record;
 use room::check_download_fits;
@@ -120,6 +120,7 @@ impl<'a> Update<'a> {
     }
 
     fn preload(&mut self) -> Result<()> {
+        let target = self.journal.target.id();
         self.journal.base = self.journal.target.clone();
         // The record may list a plain patch to the preload, which nobody gets before the release.
         let Index { full, patches, .. } = self.index;
@@ -130,7 +131,7 @@ impl<'a> Update<'a> {
         if self.journal.base.id() == self.index.build {
             return Ok(());
         }
-        self.work.make_for_preload(&mut self.site.disk)?;
+        self.work.make_for_preload(&mut self.site.disk, target)?;
         self.by_any_route(|this, patches| {
             for (_, part) in this.titles(patches) {
                 this.start(&part, patches).and_then(|()| this.site.source.finish())?;
@@ -295,7 +296,11 @@ impl<'a> Update<'a> {
     }
 
     fn names(&self) -> Names {
-        Names { build: Some(self.index.full.owner.clone()), branch: self.request.branch.clone() }
+        Names {
+            build: Some(self.index.full.owner.clone()),
+            branch: self.request.branch.clone(),
+            kin: self.index.kin.clone().unwrap_or_default(),
+        }
     }
 
     /// To find out after the downloads that they can't be applied would waste them.
@@ -313,18 +318,24 @@ impl<'a> Update<'a> {
 
     /// Fails if the folder holds another game, which the wanted build would delete. It asks only once.
     fn check_kinship(&mut self, wanted: &Manifest) -> Result<()> {
-        let (Index { build, earlier, .. }, names) = (self.index, self.names());
+        let (Index { build, earlier, full, .. }, names) = (self.index, self.names());
         if std::mem::replace(&mut self.request.replace, true) {
             return Ok(());
         }
         let mut is_there = false;
         for old in self.journal.builds().filter(|old| old.entries().len() > 0) {
             let id = old.id();
-            let leads = |ends| cheapest_route(&self.journal.patches, ends, |_| 1).is_some();
-            let follows =
-                earlier.iter().any(|it| it.0 == id) || leads((id, *build)) || leads((*build, id));
+            let length = |patch: &Patch| patch.part.length;
+            let route = |ends| cheapest_route(&self.journal.patches, ends, length);
+            let cost = route((id, *build)).map(|route| route.iter().map(length).sum::<u64>());
+            let links = Links {
+                follows: earlier.iter().any(|it| it.0 == id)
+                    || cost.is_some()
+                    || route((*build, id)).is_some(),
+                saves_half: cost.is_some_and(|cost| cost < (full.length - full.frames_at) / 2),
+            };
             let mut known_as = self.journal.notes.names.iter().chain([&self.installed_as]);
-            let is_version = |it| kinship::are_versions((old, it), (wanted, &names), follows);
+            let is_version = |it| kinship::are_versions((old, it), (wanted, &names), links);
             if id == *build || known_as.any(is_version) {
                 return Ok(());
             }
@@ -358,7 +369,7 @@ impl<'a> Update<'a> {
         let labelled = minicbor::decode::<(BuildId, Part)>(&label).ok();
         let labelled = labelled.filter(|(id, full)| *id != best.id() && full.check().is_ok());
         for (id, full) in labelled.iter().chain(&self.index.earlier) {
-            let names = Names { build: Some(full.owner.clone()), branch: None };
+            let names = Names { build: Some(full.owner.clone()), ..Names::default() };
             match self.fetch_manifest(full, *id) {
                 Err(error) if is_unavailable(&error) => {}
                 candidate => _ = self.consider(candidate?, names, &mut best),
@@ -398,13 +409,9 @@ impl<'a> Update<'a> {
     /// Ends a transaction, after which the folder is the wanted build.
     fn record(&mut self) -> Result<()> {
         self.arrive(Notes::default())?;
+        let names = minicbor::to_vec(self.names()).expect("a vector takes anything");
         let (disk, build) = (&mut self.site.disk, &self.journal.target);
-        let branch = self.request.branch.as_ref().map_or("", Name::as_str);
-        let new = Record::encode(
-            build,
-            (&self.journal.patches, Some(&self.index.full)),
-            branch.as_bytes(),
-        );
+        let new = Record::encode(build, (&self.journal.patches, Some(&self.index.full)), &names);
         let old = disk.record()?;
         if old != new {
             let written = self.work.make(disk).and_then(|()| disk.set_record(&new));

@@ -9,7 +9,7 @@ use super::source::Stage;
 use super::supply::{Needs, Title, pieces_of};
 use super::survey::Survey;
 use super::work::make_folder;
-use crate::disk::{Disk, remove_all};
+use crate::disk::{Disk, Stat, remove_all};
 use crate::error::Result;
 use crate::manifest::Manifest;
 use crate::pack::Buffers;
@@ -46,6 +46,10 @@ pub fn find_staged(
         numbers.retain(|number| *number < build.entries().len());
         site.enter(Stage::Checking, numbers.iter().map(|it| build.entry(*it).kind.size()).sum());
         for file in numbers.into_iter().map(|number| build.entry(number)) {
+            // A move that was cut short may have given it a name in the game, where it may be a save by now.
+            if matches!(site.disk.stat(&work.staged(file))?, Some(Stat::File(it)) if it.is_shared) {
+                remove_all(&mut site.disk, &work.staged(file))?;
+            }
             let mut staged = site.disk.prove(&work.staged(file))?;
             for piece in file.pieces() {
                 let found = site.hash_at(&mut staged, piece.offset, piece.len)?;

@@ -19,7 +19,7 @@ pub struct Record {
     pub patches: Vec<Patch>,
     /// In a record, the build's full title. In a journal of 0.5, the title that was being applied.
     pub title: Option<Part>,
-    /// A record's branch or a journal's notes, in a zstd frame of the kind that 0.5 skips.
+    /// A record's names or a journal's notes, in a zstd frame of the kind that 0.5 skips.
     pub extra: Vec<u8>,
 }
 
@@ -43,7 +43,7 @@ impl Record {
         let id = self.manifest.id();
         let leading_here = self.patches.iter().find(|patch| patch.to == id).map(|it| &it.part);
         let build = self.title.as_ref().or(leading_here).map(|part| part.owner.clone());
-        Names { build, branch: str::from_utf8(&self.extra).ok().and_then(|it| it.parse().ok()) }
+        Names { build, ..minicbor::decode(&self.extra).unwrap_or_default() }
     }
 
     /// One that is torn or damaged counts as none.

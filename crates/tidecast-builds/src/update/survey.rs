@@ -176,8 +176,9 @@ impl Survey {
                 }
                 (true, _) | (false, None | Some(Stat::Folder(_))) => {}
                 (false, Some(found)) => {
-                    if claim(site, journal, (&place, &place), &found)? == Whose::Build {
-                        self.add_leaver(&place, Whose::Build, &found);
+                    let whose = claim(site, journal, (&place, &place), &found)?;
+                    if whose != Whose::Player {
+                        self.add_leaver(&place, whose, &found);
                     }
                 }
             }

@@ -19,7 +19,7 @@ const PRELOAD_MARK: &str = "preload";
 const ID_DIGITS: usize = 16;
 
 /// The place of the files for one build.
-#[derive(Clone)]
+#[derive(Clone, PartialEq)]
 pub struct Work(String);
 
 impl Work {
@@ -97,10 +97,14 @@ impl Work {
         make_folder(disk, &self.0)
     }
 
-    /// Makes it, and marks it to outlast updates to other builds. A folder keeps one preload.
-    pub fn make_for_preload(&self, disk: &mut dyn Disk) -> Result<()> {
+    /// Makes it, and marks it to outlast updates to other builds. A folder keeps one preload, besides
+    /// that of `target` while a journal needs it.
+    pub fn make_for_preload(&self, disk: &mut dyn Disk, target: BuildId) -> Result<()> {
         self.make(disk)?;
-        self.remove_others_of_kind(disk, true)?;
+        let needed = disk.stat(JOURNAL)?.map(|_| Self::of(target));
+        for other in self.others(disk, true)?.iter().filter(|it| Some(*it) != needed.as_ref()) {
+            remove_all(disk, &other.0)?;
+        }
         disk.change(&join(&self.0, PRELOAD_MARK), Change::Resize(0))
     }
 
@@ -110,17 +114,18 @@ impl Work {
 
     /// Deletes what updates to other builds have left.
     pub fn remove_others(&self, disk: &mut dyn Disk) -> Result<()> {
-        self.remove_others_of_kind(disk, false)
+        self.others(disk, false)?.iter().try_for_each(|other| remove_all(disk, &other.0))
     }
 
-    fn remove_others_of_kind(&self, disk: &mut dyn Disk, is_preload: bool) -> Result<()> {
+    fn others(&self, disk: &mut dyn Disk, are_preloads: bool) -> Result<Vec<Self>> {
+        let mut others = Vec::new();
         for name in disk.list(WORK)?.into_iter().filter(|name| name.len() == ID_DIGITS) {
             let other = Self(join(WORK, &name));
-            if other.0 != self.0 && other.is_preload(disk)? == is_preload {
-                remove_all(disk, &other.0)?;
+            if other != *self && other.is_preload(disk)? == are_preloads {
+                others.push(other);
             }
         }
-        Ok(())
+        Ok(others)
     }
 
     /// There must be no journal.

@@ -6,6 +6,7 @@ mod hostile;
 mod meddling;
 mod memory_disk;
 mod obstacles;
+mod old_journals;
 mod other_disks;
 mod ownership;
 mod patches;

@@ -48,6 +48,24 @@ fn a_long_file_is_repaired_in_place_only_if_some_of_it_is_the_builds() {
 }
 
 #[test]
+fn a_long_save_is_not_taken_for_a_damaged_file_of_the_build() {
+    let (header, world) = (noise(1, MIB), noise(2, MIB));
+    let with_rest = |start: &[u8], fill| [start, &vec![fill; 64 * MIB]].concat();
+    let grown = [header.clone(), world.repeat(64)].concat();
+    for (shipped, save) in [
+        (header.clone(), with_rest(&[&header[..], &world].concat(), 0)),
+        (header.repeat(65), grown),
+        (vec![0; 65 * MIB], with_rest(&world, 0)),
+        (vec![0xff; 65 * MIB], with_rest(&world, 0xff)),
+    ] {
+        let studio = Studio::publish(&[&Tree::of(&[("game", MIB)]).file("world", shipped)], 0);
+        let mut player = Player::with(&studio, 0);
+        Tree::default().file("world", save).write_to(&mut player.disk);
+        player.get_and_keep(&studio, 0, "world");
+    }
+}
+
+#[test]
 fn neither_a_stale_record_nor_a_guess_makes_a_save_the_builds() {
     let first = Tree::of(&[("game", 90_000), ("main.pak", 3 * MIB)]);
     let second = first.clone().file("slot", "empty").file("dropped", "empty");
@@ -102,7 +120,18 @@ fn another_game_is_refused_unless_it_is_to_replace_the_installed_one() {
         ),
         ("hawk-1.0", &remade, 0, false),
         ("kestrel-3fa9c1", &remade, 0, true),
-        ("kestrel-2.0.1", &add_on, 1, true),
+        ("kestrel-2.0.1", &add_on, 1, false),
+        ("kestrel-2.0.1", &add_on.clone().file("readme", "2"), 0, true),
+        (
+            "kestrel-2.0.1",
+            &Tree::default().file("all", [b"+", game.bytes("main.pak")].concat()),
+            1,
+            true,
+        ),
+        ("kestrel-20917", &add_on, 1, false),
+        ("kestrel-20917", &add_on.clone().file("readme", game.bytes("readme")), 1, false),
+        ("kestrel-20917-1.0", &remade, 1, false),
+        ("kestrel-racing-1.0", &remade, 0, false),
         ("renamed-1.1", &game.clone().without("readme"), 0, true),
     ] {
         let studio = Studio::with_names(&[("kestrel-1.0", &game), (name, tree)], patches, None);
@@ -117,6 +146,17 @@ fn another_game_is_refused_unless_it_is_to_replace_the_installed_one() {
             player.request.replace = true;
         }
         player.get_exactly(&studio, 1);
+    }
+}
+
+#[test]
+fn builds_that_the_studio_has_declared_versions_replace_each_other_though_they_share_nothing() {
+    let trees = ["demo", "data/main.pak", "remake"].map(|path| Tree::of(&[(path, 90_000)]));
+    let studio =
+        Studio::declaring(&[("sku-1", &trees[0]), ("sku-2", &trees[1]), ("hawk", &trees[2])], 1);
+    let mut player = <Player>::default();
+    for wanted in [0, 1, 2, 1, 0, 2, 0] {
+        player.get_exactly(&studio, wanted);
     }
 }
 

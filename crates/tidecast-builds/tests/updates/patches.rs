@@ -137,7 +137,8 @@ fn the_same_folders_give_the_same_titles_on_any_number_of_threads() {
 #[test]
 fn builds_with_no_bytes_work() {
     let trees = [Tree::of(&[("empty", 0)]), Tree::of(&[("empty", 3), ("a/b", 0)]), Tree::default()];
-    let (studio, mut player) = (Studio::publish(&trees.each_ref(), 2), <Player>::default());
+    let named = [("v0", &trees[0]), ("v1", &trees[1]), ("v2", &trees[2])];
+    let (studio, mut player) = (Studio::declaring(&named, 2), <Player>::default());
     for number in [0, 1, 0, 2, 1, 2] {
         player.get_exactly(&studio, number);
     }

@@ -78,3 +78,22 @@ fn a_preload_asks_for_no_plain_patch_that_only_the_record_lists() {
     player.preload(&studio, 1);
     assert_eq!(Vec::from_iter(player.costs.downloads.into_keys()), [studio.indexes[1].full.name()]);
 }
+
+#[test]
+fn the_next_preload_spares_the_files_of_an_update_that_has_begun_to_use_the_last() {
+    let with = |seed| Tree::of(&[("game", MIB)]).file("main.pak", noise(seed, 90_000));
+    let studio = Studio::publish(&[&with(0), &with(1), &with(2)], 1);
+    let mut start = Player::with(&studio, 0);
+    start.preload(&studio, 1);
+    for fuse in 0..start.clone().get(&studio, 1).operations {
+        let mut player = Player { fuse: Some(fuse), ..start.clone() };
+        player.try_get(&studio, 1).unwrap_err();
+        let mut player = Player { fuse: None, ..player };
+        if player.has_journal() {
+            let before = player.tree();
+            player.preload(&studio, 2);
+            let own = format!(".tidecast/{:.16}", studio.indexes[2].build);
+            assert_eq!(player.tree().without(&own), before, "at step {fuse}");
+        }
+    }
+}

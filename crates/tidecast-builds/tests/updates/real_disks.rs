@@ -355,3 +355,23 @@ fn a_folder_that_has_moved_without_its_record_is_rolled_back_exactly() {
         }
     });
 }
+
+/// A disk that can't rename without replacing gives a file its name in two steps.
+#[test]
+fn a_save_is_not_written_over_through_a_staged_name_that_a_kill_has_left_it() {
+    let _turn = take_turn();
+    let old = Tree::of(&[("game", 90_000)]);
+    let new = old.clone().file("slot", "an empty");
+    let studio = Studio::publish(&[&old, &new], 1);
+    let killed = (0..).find_map(|fuse| {
+        let home = TempDir::new().unwrap();
+        player(&home).get(&studio, 0);
+        Player { fuse: Some(fuse), ..player(&home) }.try_get(&studio, 1).unwrap_err();
+        home.path().join("game/slot").exists().then_some(home)
+    });
+    let home = killed.unwrap();
+    let staged = format!("game/.tidecast/{:.16}/1", studio.indexes[1].build);
+    fs::hard_link(home.path().join("game/slot"), home.path().join(staged)).unwrap();
+    fs::write(home.path().join("game/slot"), "level 57").unwrap();
+    player(&home).get_and_keep(&studio, 1, "slot");
+}

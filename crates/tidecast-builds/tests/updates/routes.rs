@@ -109,22 +109,6 @@ fn a_journal_stays_if_it_cannot_be_read_and_until_the_folder_is_whole_if_it_is_d
 }
 
 #[test]
-fn a_journal_of_version_5_claims_a_punched_pack_but_not_a_save_with_a_hole() {
-    let old = Tree::of(&[("main.pak", 3 * MIB), ("slot", 90_000)]);
-    let new =
-        old.clone().edit("main.pak", |bytes| bytes.insert(0, 1)).edit("slot", |it| it[0] ^= 1);
-    let studio = Studio::publish(&[&old, &new], 1);
-    let mut player = Player::with(&studio, 0);
-    // A record with no branch has the form of that version's journal.
-    let journal = Player::with(&studio, 1).disk.record().unwrap();
-    let save = [&[0; 80_000][..], &[7; 10_000]].concat();
-    Tree::default().file(JOURNAL, journal).file("slot", save.clone()).write_to(&mut player.disk);
-    player.disk.change("main.pak", Change::Punch(0..MIB as u64 + 8192)).unwrap();
-    player.get(&studio, 1);
-    assert_eq!(player.tree(), new.file("slot.yours-1", save));
-}
-
-#[test]
 fn any_build_can_replace_a_target_that_can_no_longer_be_had() {
     let mut studio = chain();
     let (mut player, work) =

@@ -32,7 +32,17 @@ impl Studio {
         Self::with_names(&Vec::from_iter(named), depth, preload)
     }
 
+    /// As if `publish` had guessed the bases.
     pub fn with_names(trees: &[(&str, &Tree)], depth: usize, preload: Option<usize>) -> Self {
+        Self::new(trees, depth, preload, false)
+    }
+
+    /// As if each was published `--from` so many earlier ones.
+    pub fn declaring(trees: &[(&str, &Tree)], depth: usize) -> Self {
+        Self::new(trees, depth, None, true)
+    }
+
+    fn new(trees: &[(&str, &Tree)], depth: usize, preload: Option<usize>, declares: bool) -> Self {
         let (mut studio, spool) = (Self::default(), TempDir::new().unwrap());
         let name = |number: usize| trees[number].0.parse::<Name>().unwrap();
         let mut builds = Vec::new();
@@ -43,7 +53,11 @@ impl Studio {
             let make = if preload == Some(number) { Release::encrypted } else { Release::new };
             let mut release = make(&name(number), &builds[number], spool.path(), QUIET).unwrap();
             for earlier in (0..number).rev().take(depth) {
-                release.follow(&studio.indexes[earlier]);
+                let index = &studio.indexes[earlier];
+                if declares {
+                    release.declare_version_of(index.build, Some(index));
+                }
+                release.follow(index);
                 release.patch_from(&builds[earlier]).unwrap();
                 if earlier + 1 == number {
                     release.patch_back_to(&builds[earlier], &name(earlier)).unwrap();

@@ -128,6 +128,10 @@ impl Publisher<'_> {
                 }
                 old => old?,
             };
+            // An index that is made again must have the bytes that 0.5 gave it.
+            if !choices.from.is_empty() && own.is_none() {
+                release.declare_version_of(old.id(), known.as_ref().map(|known| &known.index));
+            }
             match known {
                 // Neither its name nor its bytes may get out with this build.
                 Some(known) if known.is_held => release.come_after(&known.index),
