@@ -6,7 +6,7 @@
 
 **Cause.** A lost publish was taken to have seen only the fork, so every entry of the winning history overtook it, however old that was.
 
-**Fix.** A publish has seen the winner's groups that surely began before its own group. That takes two groups whose first epoch numbers came from the time of day. `seed-archive` also names each title of another copy that can't return, as when the chosen history has other bytes under its name.
+**Fix.** A publish has seen the winner's groups that surely began before its own group. That takes two groups that began with [a time of day](bug-774-histories-ordered-by-a-guess.md). `seed-archive` also names each title of another copy that can't return, as when the chosen history has other bytes under its name.
 
 **What did not work.** The stamp that bans get is wrong for a publish. It goes by the loser's last group, and takes a doubt for "earlier", so an old publish would undo a later withdrawal.
 

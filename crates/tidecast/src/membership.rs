@@ -201,7 +201,8 @@ fn sibling(fleet: &FleetDir) -> Option<EdgeConfig> {
 fn check_new(fleet: &FleetDir, id: EdgeId, spec: &EdgeSpec) -> Result<()> {
     let on_real_hosts = matches!(fleet.console_profile().network, Network::Kernel { .. });
     ensure!(on_real_hosts, "a fleet from `up` can't take another host: make one with `init`");
-    Ok(fleet.check_edge(id, spec)?)
+    fleet.check_edge(id, spec)?;
+    Ok(Client::new(fleet)?.check_archive_has_not_moved()?)
 }
 
 fn write_folder(fleet: &mut FleetDir, id: EdgeId, spec: &EdgeSpec) -> Result<()> {

@@ -175,6 +175,11 @@ impl Client {
         warnings.unwrap_or_else(|error| vec![format!("can't mark the old archives: {error}")])
     }
 
+    /// Fails if the folder has missed a move of the archive.
+    pub fn check_archive_has_not_moved(&self) -> Result<(), Error> {
+        self.runtime.block_on(old_archives::check_not_moved(&self.fleet))
+    }
+
     /// Whether a fleet could start from the archive at an address.
     pub fn is_live_archive(&self, address: &ArchiveAddress) -> Result<bool, Error> {
         let archive =

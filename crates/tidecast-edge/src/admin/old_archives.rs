@@ -31,6 +31,14 @@ pub(super) fn open(
     Ok(Archive::new(with_deadlines(for_admin_at(place, fleet)?), key))
 }
 
+/// Fails if the folder's archive is marked as moved. One that is down may well be the right one.
+pub(super) async fn check_not_moved(fleet: &FleetDir) -> Result<(), Error> {
+    let (place, key) = (Location::here(fleet.archive()?), fleet.archive_key()?);
+    let moves = async { open(&place, fleet, &key)?.moves().await };
+    let last = moves.await.unwrap_or_default().pop();
+    last.map_or(Ok(()), |to| Err(Error::Refused(ArchiveError::Moved(to.place).to_string())))
+}
+
 pub(super) fn owed(fleet: &FleetDir) -> Result<Vec<Mark>, Error> {
     let unreadable = |cause| Error::Refused(format!("{}: {cause}", list(fleet).display()));
     match list(fleet).exists() {

@@ -396,3 +396,43 @@ fn a_second_edge_gets_its_vote_with_no_break_in_the_fleets_time() {
         assert!(fleet.status(new).votes);
     }
 }
+
+#[test]
+fn an_edge_gets_no_vote_until_it_has_read_the_fleets_archive() {
+    for has_a_copy in [false, true] {
+        let mut fleet = fleet(1);
+        let new = fleet.add_machine();
+        fleet.machines[new].store = Default::default();
+        *fleet.machines[new].store.contents() = fleet.store.contents().clone();
+        fleet.machines[new].reaches_archive = has_a_copy;
+        fleet.confirm(Edit::AddEdge(edge(new)));
+        fleet.start(new);
+        fleet.holds_for(30.0, |it| it.status(0).voters == [EdgeId(0)]);
+        fleet.confirm(revoke("thief"));
+        fleet.machines[new].store = fleet.store.clone();
+        fleet.set_archive_up(true);
+        assert!(fleet.run_until(s(3.0), |it| it.status(new).votes));
+    }
+}
+
+#[test]
+fn the_fleet_does_not_go_on_with_only_an_edge_that_is_being_removed() {
+    for edges in [3, 10] {
+        let mut fleet = fleet(edges);
+        fleet.set_archive_up(false);
+        fleet.edit(0, Edit::RemoveEdge(EdgeId(2))).unwrap();
+        let off = (0..edges.min(9)).filter(|index| *index != 2);
+        off.clone().for_each(|index| fleet.stop(index));
+        fleet.run_for(s(3.0));
+        fleet.set_archive_up(true);
+        let call = Call::ContinueWithout(off.map(|index| EdgeId(index as u16)).collect());
+        fleet.begin(2, call.clone());
+        match (fleet.call(edges - 1, call), edges) {
+            (Err(Error::CantGoOn(why)), 3) => assert!(why.contains("removed"), "{why}"),
+            (Ok(_), 10) => {
+                assert!(fleet.run_until(s(10.0), |it| it.status(9).voters == [EdgeId(9)]))
+            }
+            other => panic!("{other:?}"),
+        }
+    }
+}

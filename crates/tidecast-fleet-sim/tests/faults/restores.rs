@@ -99,3 +99,46 @@ fn a_publish_undoes_no_later_withdrawal_though_its_history_has_a_yet_later_group
         assert!(!is_listed(&fleet, "patch"));
     }
 }
+
+#[test]
+fn an_older_grant_undoes_no_ban_though_its_history_has_higher_numbers() {
+    // A start with no time of day leaps over many epoch numbers after a seeding.
+    for wall_clock in [Some(s(1.8e9)), None] {
+        let mut fleet = fleet(3);
+        fleet.wall_clock = Some(s(1.8e9));
+        (0..3).for_each(|index| fleet.restart(index));
+        fleet.settle();
+        let restore = back_up(&fleet);
+        assert!(fleet.seed_archive(&[0, 1, 2], None));
+        fleet.machines.iter_mut().for_each(|machine| machine.store = fleet.store.clone());
+        fleet.wall_clock = wall_clock;
+        (0..3).for_each(|index| fleet.restart(index));
+        [revoke("thief"), unrevoke("thief")].into_iter().for_each(|edit| fleet.confirm(edit));
+        let older = fleet.machines[0].disk.clone();
+        fleet.wall_clock = Some(s(1.8e9));
+        restore(&mut fleet, &[0, 1, 2]);
+        fleet.confirm(revoke("thief"));
+        seed_from(&mut fleet, &older);
+        fleet.keeps_out("thief");
+    }
+}
+
+#[test]
+fn an_edge_whose_number_has_gone_to_another_machine_brings_back_its_bans() {
+    let mut fleet = fleet(3);
+    let (restore, new) = (back_up(&fleet), fleet.add_machine());
+    fleet.confirm(Edit::AddEdge(edge(new)));
+    fleet.start(new);
+    fleet.settle();
+    fleet.confirm(revoke("thief"));
+    fleet.run_for(s(1.0));
+    fleet.stop(new);
+    restore(&mut fleet, &[0, 1, 2]);
+    let mut other = edge(new + 1);
+    other.peer.id = EdgeId(new as u16);
+    fleet.confirm(Edit::AddEdge(other));
+    // What is sent to that number goes to the other machine.
+    fleet.network.cut_one_way(&[0, 1, 2], &[new]);
+    fleet.start(new);
+    assert!(fleet.run_until(s(5.0), |it| it.is_revoked(0, "thief")));
+}

@@ -114,6 +114,9 @@ pub struct Appendix {
     pub shortages: Vec<(u64, String)>,
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub missed: Vec<Missed>,
+    /// The time of day of a `Start`, in milliseconds since 1970, if the edges' clocks agreed on it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub started_at: Option<u64>,
 }
 
 /// A withdrawal or an embargo of a title that the fleet did not have. It binds that title if an edge brings it back.
@@ -178,16 +181,6 @@ pub struct Start {
     pub last_epoch: u64,
     /// Whether an edge may still be serving for an earlier group.
     pub has_stragglers: bool,
-}
-
-impl Start {
-    /// The numbers that one reserves. They are few, so that a fleet which keeps starting does not use up all 2^32.
-    pub const RESERVES: u64 = 1024;
-
-    /// Whether its first epoch's number came from the time of day. It then reserves one more.
-    pub fn is_by_clock(&self) -> bool {
-        self.last_epoch >= self.first_epoch + Self::RESERVES
-    }
 }
 
 #[derive(Debug, Serialize, Deserialize)]

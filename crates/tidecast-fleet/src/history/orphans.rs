@@ -8,7 +8,7 @@ use tidecast_wire::ids::Name;
 
 use super::chain::Chain;
 use super::edit::Edit;
-use super::entry::{Body, Place, Stamp, Start, Verdict};
+use super::entry::{Appendix, Body, Place, Stamp, Verdict};
 use super::guard::Subject;
 use super::state::State;
 
@@ -25,11 +25,13 @@ impl Chain {
         // An archive may be seeded from the older of two histories, which must then undo no change of the newer.
         // Where their order is in doubt, a ban counts as the later change, and a publish as the earlier.
         let (own, theirs) = (self.starts_after(fork), winner.starts_after(fork));
-        let last_before = |start: Option<&(Place, Start)>, is_later: fn(&Start, &Start) -> bool| {
-            let Some((_, start)) = start else { return fork };
-            theirs.iter().find(|(_, it)| is_later(it, start)).map_or(winner.head(), |it| it.0)
+        let last_before = |start: Option<&(Place, Option<u64>)>, in_doubt: bool| {
+            let Some((_, began)) = start else { return fork };
+            let is_later =
+                |at: Option<u64>| at.zip(*began).map_or(in_doubt, |(at, began)| at > began);
+            theirs.iter().find(|it| is_later(it.1)).map_or(winner.head(), |it| it.0)
         };
-        let before_bans = last_before(own.last(), seems_later);
+        let before_bans = last_before(own.last(), false);
         let verdicts = self.whole_verdicts_after(fork);
         let own_times = verdicts.iter().filter_map(|(.., verdict)| own_time(verdict)).collect();
         for (slot, id, verdict) in verdicts {
@@ -41,7 +43,7 @@ impl Chain {
             // One that was only reinstated is older than its group.
             let group =
                 own.iter().rfind(|it| it.0.slot < slot && matches!(verdict, Verdict::Made(_)));
-            let seen = last_before(group, may_be_later);
+            let seen = last_before(group, true);
             publishes.extend(
                 self.state().still_published(verdict, &own_times).map(stamped(seen, PUBLISH)),
             );
@@ -95,23 +97,14 @@ impl Chain {
         all
     }
 
-    /// Each `Start` after a place, with the place before it.
-    fn starts_after(&self, fork: Place) -> Vec<(Place, Start)> {
-        let start = |(place, (body, _)): (Place, _)| match body {
-            Body::Start(start) => Some((self.place(place.slot - 1)?, start)),
+    /// For each `Start` after a place, the place before it, and its time of day.
+    fn starts_after(&self, fork: Place) -> Vec<(Place, Option<u64>)> {
+        let start = |(place, (body, appendix)): (Place, (Body, Appendix))| match body {
+            Body::Start(_) => Some((self.place(place.slot - 1)?, appendix.started_at)),
             _ => None,
         };
         self.opened(fork.slot + 1..=self.head().slot).filter_map(start).collect()
     }
-}
-
-/// Epoch numbers mostly follow the time of day, so they tell which of two histories' groups began later.
-fn seems_later(one: &Start, other: &Start) -> bool {
-    one.first_epoch > other.first_epoch || one.archive > other.archive
-}
-
-fn may_be_later(one: &Start, other: &Start) -> bool {
-    seems_later(one, other) || !one.is_by_clock() || !other.is_by_clock()
 }
 
 /// The release time that a verdict gives a title, other than by a branch's move.

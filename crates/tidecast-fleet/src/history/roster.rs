@@ -101,11 +101,11 @@ impl Members {
         self.edges.values().filter(move |edge| is_settled(&edge.peer.id))
     }
 
-    /// The voters that go on when some edges are given up. If none is left, other edges get the votes.
+    /// The voters that go on when some edges are given up. If none is left but removed ones, other edges get the votes.
     pub(crate) fn voters_without(&self, given_up: &BTreeSet<EdgeId>) -> BTreeSet<EdgeId> {
         let stays = |edge: &EdgeId| !given_up.contains(edge);
         let left = BTreeSet::from_iter(self.voters.sets().flatten().copied().filter(stays));
-        match left.is_empty() {
+        match left.is_subset(&self.removed) {
             true => self.settled().map(|it| it.peer.id).filter(stays).take(MAX_VOTERS).collect(),
             false => left,
         }

@@ -17,6 +17,7 @@ use crate::error::{Error, Rejection, edge_list};
 use crate::history::command::Command;
 use crate::history::edit::Edit;
 use crate::history::entry::Stamp;
+use crate::history::roster::Edge;
 use crate::history::state::State;
 
 /// Edits that follow each other more closely share a message.
@@ -54,9 +55,10 @@ impl Node {
 
     pub(super) fn send_edits(&mut self, host: &mut dyn Host) {
         let (state, orphans) = (self.chain.state(), &self.saver.notes().orphans);
-        // Its own addition may have been lost with them.
+        // Its own addition may have been lost with them, and no leader then calls it.
         if !orphans.is_empty()
-            && !state.members.knows(self.id)
+            && self.known_leader().is_none()
+            && !self.has_left()
             && self.calls.orphans_sent.renew(0, host.now())
         {
             offer_orphans(orphans, state, host);
@@ -122,23 +124,28 @@ impl Node {
                 let runs =
                     |edge: &EdgeId| *edge == self.id || self.cold_start.report(*edge).is_some();
                 let running = Vec::from_iter(edges.iter().copied().filter(runs));
-                let refusal =
-                    if let Some(edge) = edges.iter().find(|it| is_level && !members.knows(**it)) {
-                        format!("the fleet has no edge {edge}")
-                    } else if !edges.iter().any(|edge| voters.contains(*edge)) && has_read {
-                        return Some(Ok(None));
-                    } else if has_read {
-                        "the fleet has a quorum, so use `tidecast remove-edge` instead".into()
-                    } else if !running.is_empty() {
-                        format!("turn off {} first", edge_list(&running))
-                    } else if waited > GO_ON_TIMEOUT {
-                        format!("the fleet is still waiting for {}", self.waiting_for(now)?)
-                    } else {
-                        let is_sure = waited > LISTEN_FOR_GIVEN_UP
-                            && edges.iter().all(|it| members.knows(*it));
-                        self.cold_start.given_up.extend(edges.iter().filter(|_| is_sure));
-                        return None;
-                    };
+                let stays = |edge: &Edge| !edges.contains(&edge.peer.id);
+                let refusal = if let Some(edge) =
+                    edges.iter().find(|it| is_level && !members.knows(**it))
+                {
+                    format!("the fleet has no edge {edge}")
+                } else if !edges.iter().any(|edge| voters.contains(*edge)) && has_read {
+                    return Some(Ok(None));
+                } else if has_read {
+                    "the fleet has a quorum, so use `tidecast remove-edge` instead".into()
+                } else if !running.is_empty() {
+                    format!("turn off {} first", edge_list(&running))
+                } else if self.archive.unbroken(now).is_some() && !members.settled().any(stays) {
+                    "every other edge is being removed or has yet to join. Start one of these instead, \
+                         with an empty disk and a new address if need be".into()
+                } else if waited > GO_ON_TIMEOUT {
+                    format!("the fleet is still waiting for {}", self.waiting_for(now)?)
+                } else {
+                    let is_sure =
+                        waited > LISTEN_FOR_GIVEN_UP && edges.iter().all(|it| members.knows(*it));
+                    self.cold_start.given_up.extend(edges.iter().filter(|_| is_sure));
+                    return None;
+                };
                 Some(Err(Error::CantGoOn(refusal)))
             }
         }

@@ -12,6 +12,7 @@ use super::state::Node;
 use super::state::archive_client::Purpose;
 use crate::archive::{ArchiveError, ArchiveRequest, Found, Job, Known};
 use crate::history::entry::{ArchiveId, Place};
+use crate::history::roster::MAX_VOTERS;
 
 /// How often an edge with no leader reads the archive. A founder's wait for absent edges fits between two reads.
 const READ_EVERY: Duration = Duration::from_secs(2);
@@ -69,8 +70,10 @@ impl Node {
     fn next_verification(&self, now: Time) -> Option<(Purpose, Job)> {
         let progress = self.member.as_ref()?.progress;
         let slot = progress.stored.min(self.chain.head().slot);
-        let is_awaited =
-            slot > self.archived() && self.chain.state().members.voters.contains(self.id);
+        let voters = &self.chain.state().members.voters;
+        // It gets no vote until it has found what was confirmed when it came.
+        let is_due_a_vote = voters.new.len() < MAX_VOTERS;
+        let is_awaited = slot > self.archived() && (voters.contains(self.id) || is_due_a_vote);
         let is_in_doubt = self.archive.fault.is_some() || progress.archive_is_down;
         let period = if is_in_doubt { RECHECK_EVERY } else { CHECK_EVERY };
         (is_awaited || now - self.archive.checked_at >= period)

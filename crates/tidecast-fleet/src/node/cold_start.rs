@@ -22,7 +22,7 @@ use super::state::archive_client::Purpose;
 use super::state::cold_start::{ColdStart, Founding, Pledge};
 use crate::archive::Job;
 use crate::history::chain::Summary;
-use crate::history::entry::{Body, Incarnation, Start};
+use crate::history::entry::{Appendix, Body, Incarnation, Start};
 use crate::history::roster::Voters;
 
 const ASK_EVERY: Duration = Duration::from_millis(150);
@@ -169,7 +169,9 @@ impl Node {
         }
         let start =
             self.start(pledges.into_iter().map(|(edge, (seat, _))| (edge, seat)).collect(), host);
-        let start = self.chain.seal_next(Body::Start(start), host.random().random());
+        let started_at = host.time_of_day().map(|time| time.as_millis() as u64);
+        let appendix = Appendix { started_at, ..Appendix::default() };
+        let start = self.chain.seal_with(Body::Start(start), appendix, host.random().random());
         let entries = self.chain.after(unbroken).chain([start.clone()]).collect();
         let job = Job::Write { after: self.chain.place(unbroken)?, entries, may_batch: true };
         Some((Purpose::Start(start), job))

@@ -19,8 +19,10 @@ use super::reads::STOPPED_AFTER;
 use super::state::Node;
 use super::state::leader::{Search, Timekeeping};
 use crate::clock::{Era, NOTICE_JUMP, TimedReading};
-use crate::history::entry::{Body, Start};
+use crate::history::entry::Body;
 
+/// The numbers that a `Start` reserves. They are few, so that a fleet which keeps starting does not use up all 2^32.
+const FIRST_RESERVATION: u64 = 1024;
 /// A group's first number counts these spans since the start of 2025. A group uses one number in twenty of them.
 const NUMBER_EVERY: Duration = Duration::from_millis(500);
 const NUMBERS_BEGAN: Duration = Duration::from_secs(1_735_689_600);
@@ -56,7 +58,7 @@ impl Node {
         let by_clock = spans.map(|it| (it.as_millis() / NUMBER_EVERY.as_millis()) as u64);
         let by_clock = by_clock.filter(|number| *number <= LAST_BY_CLOCK).unwrap_or(0);
         // A group that began ahead of the clock may have used any of its numbers.
-        let used = match state.start.is_by_clock() {
+        let used = match state.start.last_epoch >= state.start.first_epoch + FIRST_RESERVATION {
             true => (state.start.first_epoch + PROBATION).max(self.served.last_epoch()),
             false => state.reserved,
         };
@@ -69,7 +71,7 @@ impl Node {
             () => by_clock.max(state.reserved + 1 + leap),
         };
         // One more number shows the next founder that this group began by the clock.
-        first..=state.reserved.max(first + Start::RESERVES - 1 + u64::from(first == by_clock))
+        first..=state.reserved.max(first + FIRST_RESERVATION - 1 + u64::from(first == by_clock))
     }
 
     /// The group's value with its next epoch, if that is due.

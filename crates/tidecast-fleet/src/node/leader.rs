@@ -84,7 +84,7 @@ impl Node {
         let timed = timed.map(|(reading, &asked)| TimedReading { asked, reading, answered });
         leader.timekeeping.hear(from, ack.round, timed);
         if last.is_none_or(|last| last.incarnation != ack.incarnation) {
-            follower.first_heard = answered;
+            (follower.first_heard, follower.first_confirmed) = (answered, member.applied.confirmed);
         }
         (follower.ack, follower.heard) = (Some(ack), Some(answered));
         if !self.chain.contains(head) && head != member.accepted.agreed.head {

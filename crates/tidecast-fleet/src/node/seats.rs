@@ -60,9 +60,14 @@ impl Node {
         } else {
             let old = Some(&voters.new).filter(|_| !host.breaks(Rule::JointVoters));
             // A lost archive is seeded from most of the new voters' copies, so those must count. Reads need their times.
+            // Confirmations and cold starts need their archives.
             let is_fit = |edge| {
-                self.up_to_date(edge, now)
-                    .is_some_and(|ack| ack.holds.vouches && (ack.time.is_some() || edge == self.id))
+                self.up_to_date(edge, now).is_some_and(|Ack { holds, time, .. }| {
+                    holds.vouches
+                        && (time.is_some() || edge == self.id)
+                        && holds.reaches_archive
+                        && holds.archived >= leader.followers[&edge].first_confirmed.max(1)
+                })
             };
             let joint = Voters { new: members.better_voters(is_fit, is_dead)?, old: old.cloned() };
             Body::Voters(Some(joint).filter(|joint| joint.is_quorum(is_fit))?)

@@ -40,6 +40,8 @@ pub struct Follower {
     /// When its present incarnation was first heard, and last.
     pub first_heard: Time,
     pub heard: Option<Time>,
+    /// The last slot that was confirmed when it was first heard. An edge that has found it has the fleet's archive.
+    pub first_confirmed: u64,
     pub offered: Option<(Version, Time)>,
     pub read_at: Option<Time>,
     /// The last round that it answered with a time like the leader's.
