@@ -53,6 +53,9 @@ pub struct Terms {
     /// The epoch that sealed the pass which it got over a connection. Renewals keep this.
     #[n(5)]
     pub since: u64,
+    /// A branch that must still have the title, if its token does not allow that by itself.
+    #[n(6)]
+    pub branch: Option<Name>,
 }
 
 /// A member's place on its title's channels.
@@ -222,7 +225,7 @@ mod tests {
     fn terms(since: u64) -> Terms {
         let [console, name] = ["living-room", "patch"].map(|it| it.parse().unwrap());
         let seat = Seat { open_layers: vec![4], is_added_ipv6: false };
-        Terms { console, name, token_key: Default::default(), lapses: 9, seat, since }
+        Terms { console, name, token_key: Default::default(), lapses: 9, seat, since, branch: None }
     }
 
     fn pass(since: u64) -> KeyPass {

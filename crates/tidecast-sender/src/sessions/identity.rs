@@ -1,5 +1,6 @@
 //! Who a console is and which title it wants, by its token. A connection has one title, so a
 //! token's limit on titles is checked when it is shown, and then covers every key and every block.
+//! Only a title that it allows through a branch is checked again, since a branch can leave a build.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -33,6 +34,8 @@ pub(super) struct Identity {
     pub name: Name,
     /// What it asked for, if that led to `name` through a branch.
     branch: Option<Box<Name>>,
+    /// The branches of which one must still have its title, if its token allows that only through them.
+    cover: Option<Arc<Vec<Name>>>,
     /// The most channels that its program can follow.
     pub max_channels: u8,
     /// Whether it has said that it wants only the offer.
@@ -65,7 +68,7 @@ impl Identity {
         connections: &dyn Connections,
     ) -> Result<Self, Refusal> {
         let time = connections.time_of_day();
-        let (mut grace, mut has_begun) = (0, false);
+        let (mut grace, mut has_begun, mut cover) = (0, false, None);
         let (console, voucher, expires) = if let Some(key) = RelayKey::of_credential(token) {
             (relay_for(key, &name, catalogue)?.identity(), Voucher::Map(key.into()), u64::MAX)
         } else if let Some(pass) = Pass::open(token, catalogue)? {
@@ -94,6 +97,7 @@ impl Identity {
             }
             time.judge(|now| claims.check_time(now))?;
             catalogue.check_entitled(&claims, &name, time.earliest)?;
+            cover = catalogue.needed_branches(&claims, &name, time.earliest).map(Arc::new);
             // A console forgets its earlier tokens once it is told that this one is good.
             if catalogue.revoked.contains(&claims.console) {
                 return Err(Refusal::Revoked);
@@ -106,6 +110,7 @@ impl Identity {
             console,
             name,
             branch,
+            cover,
             max_channels,
             only_looks: false,
             voucher,
@@ -134,6 +139,7 @@ impl Identity {
             console,
             name,
             branch,
+            cover: terms.branch.clone().map(|it| vec![it].into()),
             max_channels: DEFAULT_MAX_CHANNELS,
             only_looks: false,
             voucher,
@@ -150,7 +156,8 @@ impl Identity {
         let Voucher::TokenKey(key, then) = &self.voucher else { return None };
         let token_key = (*key, TokenKey::settings(then.as_ref().and_then(|keys| keys.get(key))));
         let (console, name) = (self.console.clone(), self.name.clone());
-        Some(Terms { console, name, token_key, lapses: self.lapses(), seat, since })
+        let branch = self.cover.as_ref().and_then(|branches| branches.first().cloned());
+        Some(Terms { console, name, token_key, lapses: self.lapses(), seat, since, branch })
     }
 
     /// Notes how many channels its hello says that it can follow, and whether it only looks.
@@ -196,6 +203,7 @@ impl Identity {
             Ok(renewed) => {
                 (self.voucher, self.expires, self.grace, self.is_warned) =
                     (renewed.voucher, renewed.expires, renewed.grace, false);
+                self.cover = renewed.cover;
                 self.confirm(token, session_id, connections);
             }
             // An edge that is not current may have missed the key that signed it.
@@ -263,6 +271,11 @@ impl Identity {
         };
         if catalogue.token_keys.as_ref().is_some_and(has_changed) {
             return Err(Refusal::BadToken);
+        }
+        if let Some(branches) = &self.cover
+            && catalogue.titles.get(&self.name).is_some_and(|title| !title.withdrawn)
+        {
+            time.judge(|now| catalogue.check_covered(branches, &self.name, now))?;
         }
         is_in_time()
     }

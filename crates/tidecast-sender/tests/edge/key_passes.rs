@@ -17,7 +17,7 @@ use crate::{LAYERS, LINE_BPS, moment, room_for};
 
 const HOME: IpAddr = IpAddr::V6(Ipv6Addr::LOCALHOST);
 
-/// Console 0, whose token expires at second 100, and an edge with no room for it.
+/// Console 0, whose token is for the branch `live` and expires at second 100, and an edge with no room for it.
 struct Orphan {
     shard: TestShard,
     pass: KeyPass,
@@ -41,11 +41,13 @@ impl Orphan {
         let [mut first, mut shard] = [1, 0].map(|room| TestShard::new(room_for(room)));
         trust(&mut first, Some(token_key(grace)));
         trust(&mut shard, Some(token_key(grace)));
+        [&mut first, &mut shard].into_iter().for_each(|it| it.set_live("patch"));
+        let titles = Some(vec!["live".into()]);
         let (key, console) = (token_key(grace).id(), "0".parse().unwrap());
         first
             .transcript
             .tokens
-            .insert("0", Claims { key, expires: 100, ..Claims::unlimited(console) });
+            .insert("0", Claims { key, titles, expires: 100, ..Claims::unlimited(console) });
         first.enrol(0);
         shard.run_until(15_000);
         Self {
@@ -209,6 +211,13 @@ fn a_request_pays_for_the_longest_answer() {
         orphan.ask.has = has;
         assert!(orphan.request().reply.seal(&vec![0; bytes]).is_some(), "{bytes} bytes");
     }
+}
+
+#[test]
+fn a_pass_gets_no_key_once_its_branch_has_left_the_title() {
+    let mut orphan = Orphan::new(None);
+    orphan.shard.set_live("earlier");
+    assert_eq!(orphan.show(), None);
 }
 
 #[test]

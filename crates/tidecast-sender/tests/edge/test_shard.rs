@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidecast_sender::{Connections, Limits, SessionId, SessionTable};
-use tidecast_wire::catalogue::{Catalogue, Title};
+use tidecast_wire::catalogue::{Branch, Catalogue, Title};
 use tidecast_wire::frame::Frame;
 use tidecast_wire::grace::GraceProof;
 use tidecast_wire::ids::ChannelId;
@@ -279,6 +279,12 @@ impl TestShard {
 
     pub fn title(&mut self) -> &mut Title {
         Arc::make_mut(self.edge.catalogue.titles.values_mut().next().unwrap())
+    }
+
+    /// Has the branch `live` name a title and no other.
+    pub fn set_live(&mut self, title: &str) {
+        let branch = Branch { builds: vec![title.parse().unwrap()], next: None };
+        self.edge.catalogue.branches.insert("live".parse().unwrap(), branch);
     }
 
     pub fn revoke(&mut self, console: &str) {

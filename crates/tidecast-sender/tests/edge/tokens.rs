@@ -96,6 +96,22 @@ fn a_hello_and_a_renewal_are_held_to_the_same_rules() {
 }
 
 #[test]
+fn a_token_for_a_branch_gets_no_more_of_a_build_that_the_branch_has_left() {
+    for (listed, told) in
+        [(&["live"][..], Told::Refused(Refusal::NotEntitled)), (&["live", "patch"], Told::Key(3))]
+    {
+        let mut shard = TestShard::new(room_for(1));
+        let titles = Some(listed.iter().map(|it| it.to_string()).collect());
+        shard.transcript.tokens.insert("0", Claims { titles, ..claims() });
+        shard.set_live("patch");
+        shard.enrol(0);
+        shard.confirms_keys = true;
+        shard.set_live("earlier");
+        assert_eq!(shard.run_until(15_000), [(0, told)]);
+    }
+}
+
+#[test]
 fn another_consoles_token_renews_nothing() {
     let mut shard = member();
     let borrowed = Claims::unlimited("1".parse().unwrap());

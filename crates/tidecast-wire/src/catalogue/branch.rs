@@ -102,17 +102,28 @@ impl Catalogue {
 
     /// Whether a token allows a name, by itself or through a branch that it lists.
     pub fn check_entitled(&self, claims: &Claims, name: &Name, now: u64) -> Result<(), Refusal> {
-        claims.check_title(name).or_else(|refusal| {
-            let listed = claims.titles.iter().flatten().filter_map(|it| it.parse::<Name>().ok());
-            let allowed = listed.filter(|listed| claims.check_title(listed).is_ok());
-            let verdicts = allowed.filter_map(|it| self.cover(self.branches.get(&it)?, name, now));
-            verdicts.reduce(Result::or).unwrap_or(Err(refusal))
-        })
+        let branches = self.needed_branches(claims, name, now);
+        branches.map_or(Ok(()), |branches| self.check_covered(&branches, name, now))
+    }
+
+    /// The token's branches that have a title, unless it allows that by itself.
+    pub fn needed_branches(&self, claims: &Claims, name: &Name, now: u64) -> Option<Vec<Name>> {
+        claims.check_title(name).err()?;
+        let listed = claims.titles.iter().flatten().filter_map(|it| it.parse::<Name>().ok());
+        let allowed = listed.filter(|listed| claims.check_title(listed).is_ok());
+        Some(allowed.filter(|branch| self.cover(branch, name, now).is_some()).collect())
+    }
+
+    /// Whether a token for these branches allows a title. That changes as they move.
+    pub fn check_covered(&self, branches: &[Name], name: &Name, now: u64) -> Result<(), Refusal> {
+        let verdicts = branches.iter().filter_map(|branch| self.cover(branch, name, now));
+        verdicts.reduce(Result::or).unwrap_or(Err(Refusal::NotEntitled))
     }
 
     /// What a token for a branch makes of a title, if the branch has it. Earlier builds count, since an update
     /// may go through them. The coming build may be out on another branch, so only its open parts come early.
-    fn cover(&self, branch: &Branch, name: &Name, now: u64) -> Option<Result<(), Refusal>> {
+    fn cover(&self, branch: &Name, name: &Name, now: u64) -> Option<Result<(), Refusal>> {
+        let branch = self.branches.get(branch)?;
         let is_its_build = |build: &Name| build.as_str() == name.whole();
         if branch.builds.iter().chain(branch.current(now)).any(is_its_build) {
             return Some(Ok(()));
