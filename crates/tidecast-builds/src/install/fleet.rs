@@ -40,6 +40,8 @@ pub struct Fleet<'a> {
     pub last_heard: Instant,
     /// The full title of the build that is wanted. The update can do without any other part.
     pub full: Option<Part>,
+    /// Whether that build is wanted only as what a branch names.
+    pub follows_branch: bool,
     pub arriving: Option<Arriving>,
 }
 
@@ -57,6 +59,7 @@ struct Transfer<S> {
     /// `None` once it has ended.
     thread: Option<JoinHandle<std::result::Result<S, console::Error>>>,
     need: Need,
+    follows_branch: bool,
     /// Since when the fleet has said that it has no such title.
     unknown_since: Option<Instant>,
 }
@@ -78,8 +81,7 @@ impl Fleet<'_> {
             let sink = RangeSink::new(slice::from_ref(&(0..Index::MAX_BYTES + 1)));
             let transfer = self.spawn(download, sink, Need::Essential)?;
             match self.collect(transfer) {
-                // The branch has just moved.
-                Err(Error::Download(console::Error::Refused(Refusal::Replaced))) => {}
+                Err(error) if has_moved(&error) => {}
                 title => return Index::decode(&title?[0]),
             }
         }
@@ -115,8 +117,16 @@ impl Fleet<'_> {
         let run = move || download.run(&mut sink, &mut |event| _ = tell.send(event)).map(|_| sink);
         let thread = thread::Builder::new().name("download".into()).spawn(run);
         let thread = Some(thread.map_err(|cause| console::Error::from(no_thread(cause)))?);
-        let install = self.control.clone();
-        Ok(Transfer { download: control, install, events, thread, need, unknown_since: None })
+        let (install, follows_branch) = (self.control.clone(), self.follows_branch);
+        Ok(Transfer {
+            download: control,
+            install,
+            events,
+            thread,
+            need,
+            follows_branch,
+            unknown_since: None,
+        })
     }
 
     fn collect(&mut self, mut transfer: Transfer<RangeSink>) -> Result<Vec<Vec<u8>>> {
@@ -214,6 +224,12 @@ impl<S> Transfer<S> {
                 {
                     return Err(console::Error::Refused(why).into());
                 }
+                // The token was good for the branch, so that has left the build.
+                Ok(Event::Refused { reason: Some(Refusal::NotEntitled), retry_after })
+                    if self.follows_branch && retry_after != Some(Duration::ZERO) =>
+                {
+                    return Err(console::Error::Refused(Refusal::Replaced).into());
+                }
                 Ok(Event::Release { .. }) if self.need == Need::Foreign => {}
                 Ok(event) => tell(event),
                 Err(RecvTimeoutError::Timeout) => break,
@@ -238,6 +254,11 @@ impl<S> Drop for Transfer<S> {
         let _nobody_asks_any_more = self.thread.take().map(JoinHandle::join);
         self.install.release();
     }
+}
+
+/// Whether a download has ended because its branch has moved.
+pub fn has_moved(error: &Error) -> bool {
+    matches!(error, Error::Download(console::Error::Refused(Refusal::Replaced)))
 }
 
 fn check_length(found: usize, asked: &Range<u64>) -> Result<()> {

@@ -101,7 +101,7 @@ impl Install {
     pub fn run(self, folder: impl AsRef<Path>, events: &mut dyn FnMut(Event)) -> Result<Installed> {
         let (name, replace) = (self.options.name.clone(), self.replace);
         self.work_on(folder.as_ref(), events, |disk, source, index| {
-            let branch = (name != index.full.owner).then_some(name);
+            let branch = (name != index.full.owner).then(|| name.clone());
             update(disk, source, index, Request { branch, replace })
         })
     }
@@ -124,18 +124,31 @@ impl Install {
         self,
         folder: &Path,
         events: &mut dyn FnMut(Event),
-        work: impl FnOnce(&mut dyn Disk, &mut dyn Source, &Index) -> Result<usize>,
+        work: impl Fn(&mut dyn Disk, &mut dyn Source, &Index) -> Result<usize>,
     ) -> Result<Installed> {
         let (expected, mut fleet) = (self.expected, self.fleet(events));
-        let index = fleet.fetch_index()?;
-        if let Some(expected) = expected.filter(|expected| *expected != index.build) {
-            let (expected, offered) = (ObjectId(expected.0), ObjectId(index.build.0));
-            return Err(Error::UnexpectedHash { expected, offered }.into());
-        }
-        let mut folder = Folder::lock(folder)?;
-        (fleet.folder, fleet.full) = (folder.path().into(), Some(index.full.clone()));
-        fleet.outwaits_expiry = true;
-        let patches = work(&mut folder, &mut fleet, &index)?;
+        let (mut locked, mut left) = (None, None);
+        let (index, patches) = loop {
+            let index = fleet.fetch_index()?;
+            if let Some(expected) = expected.filter(|expected| *expected != index.build) {
+                let (expected, offered) = (ObjectId(expected.0), ObjectId(index.build.0));
+                return Err(Error::UnexpectedHash { expected, offered }.into());
+            }
+            let folder = match &mut locked {
+                Some(folder) => folder,
+                None => locked.insert(Folder::lock(folder)?),
+            };
+            (fleet.folder, fleet.full) = (folder.path().into(), Some(index.full.clone()));
+            fleet.outwaits_expiry = true;
+            // If the branch has not left the build after all, it is another token that is needed.
+            fleet.follows_branch = fleet.options.name.whole() != index.full.owner.as_str()
+                && left != Some(index.build);
+            match work(folder, &mut fleet, &index) {
+                Err(error) if fleet.follows_branch && fleet::has_moved(&error) => fleet.stop(),
+                outcome => break (index, outcome?),
+            }
+            (fleet.follows_branch, left) = (false, Some(index.build));
+        };
         let download = fleet.control.progress().download;
         Ok(Installed { build: index.build, size: index.size, patches, download })
     }
@@ -153,6 +166,7 @@ impl Install {
             outwaits_expiry,
             last_heard: Instant::now(),
             full: None,
+            follows_branch: false,
             arriving: None,
         }
     }

@@ -228,3 +228,24 @@ fn a_rollback_does_not_release_a_build_that_was_put_off() {
     work.run("reschedule --fleet fleet game-1 --release-in 1d");
     work.refuse("branch back --fleet fleet live", "would release game-1 before its time");
 }
+
+#[test]
+fn a_running_install_with_a_branchs_token_follows_a_rollback() {
+    let (work, _up) = Workdir::with_fleet();
+    publish_small(&work, "game-1", "--no-patches");
+    fs::create_dir(work.path("beta")).unwrap();
+    work.write("beta/secret", 20_000_000);
+    work.run("publish --fleet fleet beta --name game-2 --no-patches");
+    for build in ["game-1", "game-2"] {
+        work.run(&format!("branch set --fleet fleet live {build}"));
+    }
+    wait_until_live(&work, "game-2");
+    fs::write(work.path("token"), work.run("token --fleet fleet den --title live")).unwrap();
+    let mut get = work
+        .start("get --profile fleet/console.toml --token-file token live -o game --max-rate 1Mbit");
+    get.wait_to_print("% of 20");
+    work.run("branch back --fleet fleet live");
+    get.succeed();
+    assert_eq!(work.hash("game/main.pak"), work.hash("small/main.pak"));
+    assert!(!work.path("game/secret").exists());
+}
