@@ -265,6 +265,7 @@ impl Download {
             None if !sink.has_own_scratch() => temporary::remove(&summary.layout),
             None => {}
         }
+        self.control.tokens().note_finished();
         self.control.exchange(summary.progress, false);
         Ok(summary)
     }

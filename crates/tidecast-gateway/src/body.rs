@@ -10,6 +10,7 @@
 //! client off if one slice is refused, so a slice that is only late is not.
 
 mod place;
+mod reading;
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -26,6 +27,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until, timeout_at};
 
 use self::place::STORE_RETRY;
+use self::reading::Reading;
 use crate::Gateway;
 use crate::access::Credentials;
 use crate::demand::ClientName;
@@ -116,6 +118,7 @@ pub(crate) struct Writer {
     pub unwritten: watch::Sender<()>,
     ends: Ends,
     client: ClientName,
+    reading: Reading,
     pace: Pace,
     reads: ReadAhead,
     /// What it has yet to send of the object.
@@ -176,6 +179,7 @@ impl Writer {
             asked + if object.is_large_and_starting() { Duration::ZERO } else { CHANNELS_FIRST };
         let (pace, rest, last_sent) = (Pace::new(now), ranges.into(), asked);
         let writer = Self {
+            reading: Reading::new(gateway.names.clone(), client.clone(), object.layout.length()),
             gateway,
             credentials,
             layout: object.layout,
@@ -265,6 +269,7 @@ impl Writer {
     async fn write_range(&mut self) -> Result<(), Cut> {
         while let Some(rest) = self.rest.front().cloned().filter(|rest| !rest.is_empty()) {
             let room = self.room().await?;
+            self.reading.note_access(self.credentials.in_use());
             let State { reader, hindrance, failure, .. } =
                 self.state(true).await.map_err(Cut::Problem)?;
             let proven_to = proven_until(&reader, rest.start);
@@ -289,6 +294,7 @@ impl Writer {
                 }
                 self.gateway.metrics.sent_bytes.inc_by(bytes.len() as u64);
                 self.rest[0].start += bytes.len() as u64;
+                self.reading.note_sent(rest.start..self.rest[0].start);
                 self.send(room, bytes);
             } else if let Some(why) = failure.or(hindrance.filter(|_| now > next_drip + GIVE_UP)) {
                 return Err(Cut::Problem(why));

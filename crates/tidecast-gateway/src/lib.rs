@@ -22,6 +22,7 @@ mod object;
 mod pace;
 mod problem;
 mod read_ahead;
+mod readers;
 mod response;
 mod selection;
 mod server;

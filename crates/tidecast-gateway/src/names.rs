@@ -10,7 +10,6 @@ use std::sync::{Arc, Mutex};
 use std::thread;
 use std::time::Duration;
 
-use tidecast_builds::Index;
 use tidecast_console::{Download, Error, Event, Layout, Line, Refusal, Wait};
 use tidecast_net::now;
 use tidecast_receiver::WORTH_TELLING;
@@ -135,12 +134,7 @@ impl Names {
         multicast: bool,
     ) -> Download {
         let (names, access, mut unicast_bytes) = (self.clone(), access.clone(), 0);
-        let mut download = self.fleet.download(&access, multicast);
-        // Even a `HEAD` has such a title fetched, to see whether it is a build.
-        if Index::may_be(layout.length()) {
-            let tokens = lock(&self.fleet.tokens).of(now(), &access).tokens.without_grace();
-            download = download.sharing_tokens(&tokens);
-        }
+        let download = self.fleet.download(&access, multicast);
         download.reveal_channel_keys().observe(move |event| {
             names.hear(event);
             let renew = |service| lock(&names.answers).renew(now(), (&access, layout), service);

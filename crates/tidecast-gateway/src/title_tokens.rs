@@ -1,6 +1,7 @@
 //! Keeps the tokens of each [`Access`] apart, so that no verdict on one costs another its token.
 
 use std::collections::HashMap;
+use std::ops::Range;
 use std::time::Duration;
 
 use tidecast_console::{Name, Tokens};
@@ -10,6 +11,8 @@ use tidecast_wire::token::token_mark;
 
 use crate::access::{Access, Credentials, Holder};
 use crate::bearer::Bearer;
+use crate::demand::ClientName;
+use crate::readers::Readers;
 
 /// This is more than can be read at once, so no running response loses its tokens.
 const MAX_ACCESSES: usize = 4096;
@@ -38,6 +41,7 @@ pub(crate) struct Held {
     /// If it is a client's, its one token, and the text of that until an edge has accepted it.
     bearer: Option<Bearer>,
     unjudged: Option<String>,
+    readers: Readers,
 }
 
 impl TitleTokens {
@@ -161,8 +165,35 @@ impl TitleTokens {
 impl Held {
     fn new(tokens: Tokens, newest: &str) -> Self {
         let (changed, used, was_accepted, platform, filed, bearer, unjudged) = Default::default();
-        let newest = token_mark(newest);
-        Self { tokens, newest, changed, used, was_accepted, platform, filed, bearer, unjudged }
+        let (newest, readers) = (token_mark(newest), Readers::default());
+        tokens.set_under_way(false);
+        Self {
+            tokens,
+            newest,
+            changed,
+            used,
+            was_accepted,
+            platform,
+            filed,
+            bearer,
+            unjudged,
+            readers,
+        }
+    }
+
+    /// Gives a response the grace, unless it would be a new download by an expired token. Returns whether it did.
+    pub fn begin_response(&mut self, now: Time) -> bool {
+        let may = self.readers.is_any_under_way() || self.tokens.expires() > Some(now);
+        if may {
+            self.readers.begin();
+            self.tokens.set_under_way(true);
+        }
+        may
+    }
+
+    pub fn end_response(&mut self, client: &ClientName, sent: Vec<Range<u64>>, length: u64) {
+        self.readers.end(client, sent, length);
+        self.tokens.set_under_way(self.readers.is_any_under_way());
     }
 
     fn renew(&mut self, now: Time, token: &str) -> bool {

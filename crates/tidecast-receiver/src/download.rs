@@ -34,7 +34,6 @@ use crate::stall::{HOPELESS, LONGEST_SILENCE, PATIENCE, STALL, StallTimer};
 use crate::token::Token;
 use crate::transfer::{Allowed, Transfer};
 use tidecast_wire::block_set::BlockSet;
-use tidecast_wire::catalogue::MAX_CHANNELS;
 use tidecast_wire::code::{Decoded, Generation, ReceivedRow};
 use tidecast_wire::frame;
 use tidecast_wire::ids::{BlockIndex, Name};
@@ -87,6 +86,8 @@ pub struct DownloadState {
     pub(crate) edge_heard: Time,
     /// When the present connection was made, and whether its edge has made an offer.
     connection: Option<(Time, bool)>,
+    /// The bytes that unicast had brought by then.
+    unicast_before: u64,
     /// Set while its edge holds the connection for a title that is not released.
     release_wait: Option<ReleaseWait>,
     announce: Option<frame::Announce>,
@@ -134,6 +135,7 @@ impl DownloadState {
             transfer: None,
             edge_heard: Time::default(),
             connection: None,
+            unicast_before: 0,
             release_wait: None,
             announce: None,
             is_ipv6: false,
@@ -223,8 +225,14 @@ impl DownloadState {
         }
     }
 
+    /// An edge slows a connection that has had over a copy of its title, so another copy takes another connection.
     pub(crate) fn forget(&mut self, block: BlockIndex) {
-        self.transfer.iter_mut().for_each(|transfer| transfer.ledger.forget_block(block));
+        let Some(transfer) = &mut self.transfer else { return };
+        transfer.ledger.forget_block(block);
+        let taken = transfer.account.unicast_bytes - self.unicast_before;
+        if taken > transfer.layout.length() && self.connection.is_some() && !self.finished {
+            self.hang_up(Duration::ZERO);
+        }
     }
 
     pub(crate) fn have_rows(&mut self, symbols: &[[u32; 16]], changed: Vec<BlockIndex>) {
@@ -281,15 +289,8 @@ impl DownloadState {
     pub fn connected(&mut self, now: Time) {
         self.disconnected();
         self.connection = Some((now, false));
-        let (token, name) = (self.token.for_hello(now), self.settings.name.clone());
-        let (grace, max_channels) = (*self.token.tokens.grace(), Some(MAX_CHANNELS as u8));
-        let hello = Request::Hello {
-            token,
-            name,
-            grace,
-            max_channels,
-            only_looks: self.wanted.is_none.then_some(true),
-        };
+        self.unicast_before = self.transfer.as_ref().map_or(0, |it| it.account.unicast_bytes);
+        let hello = self.hello(now);
         self.outbox.commands.push_back(Command::Send(Message::Own(hello)));
     }
 
@@ -339,7 +340,9 @@ impl DownloadState {
                 self.token.tokens.note_platform(mark, platform);
                 self.token.accept(now, mark, left)
             }
-            (Message::Own(Notice::Grace(proof)), _) => *self.token.tokens.grace() = Some(proof),
+            (Message::Own(Notice::Grace(proof)), _) => {
+                self.token.tokens.grace().proof = Some(proof)
+            }
             (Message::Own(Notice::RenewalRefused { mark, reason }), _) => {
                 self.token.renewal_refused(mark, reason, outbox)
             }

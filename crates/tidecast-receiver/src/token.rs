@@ -137,7 +137,7 @@ impl Token {
         if self.pending.is_some() {
             return Some(Duration::ZERO);
         }
-        self.note_cause(reason, has_begun);
+        self.note_cause(reason, has_begun || self.is_patient);
         self.tokens.judge(self.in_use, Verdict::Refused(reason));
         self.tried.insert(self.in_use);
         let refused_as = |reason| self.tokens.newest(|held| held.refusal() == Some(reason));
@@ -159,21 +159,26 @@ impl Token {
 
     /// The token in use is the cause if it was accepted, or is the first to be refused. An expiry also
     /// says more than a damaged token does, or an earlier expiry. A fresh token's revocation says most,
-    /// since asking the application for yet another would only repeat it. One that was refused
-    /// before counts too, unless that would cost a download under way its wait.
-    fn note_cause(&mut self, reason: Refusal, has_begun: bool) {
-        use Refusal::{BadToken, Revoked, TokenExpired};
+    /// since asking the application for yet another would only repeat it.
+    ///
+    /// But that token may be another identity's, which must not end a download that `may_wait`. An edge
+    /// names a revocation before an expiry or a wrong title, so a cause of those kinds is left to tell.
+    fn note_cause(&mut self, reason: Refusal, may_wait: bool) {
+        use Refusal::{BadToken, NotEntitled, Revoked, TokenExpired};
         let verdict = |mark| self.tokens.newest(|held| held.mark == mark).map(|held| held.verdict);
         self.cause = match (self.cause.and_then(verdict), verdict(self.in_use), reason) {
-            (None, ..)
-            | (_, Some(Verdict::Accepted { .. }), _)
-            | (_, Some(Verdict::Untried), Revoked)
+            (None, ..) | (_, Some(Verdict::Accepted { .. }), _) => Some(self.in_use),
+            (.., Revoked) if !may_wait => Some(self.in_use),
+            (Some(Verdict::Refused(TokenExpired | NotEntitled)), _, Revoked) => self.cause,
+            (Some(Verdict::Refused(Revoked)), Some(Verdict::Untried), TokenExpired) if may_wait => {
+                Some(self.in_use)
+            }
+            (_, Some(Verdict::Untried), Revoked)
             | (
                 Some(Verdict::Refused(BadToken | TokenExpired)),
                 Some(Verdict::Untried),
                 TokenExpired,
             ) => Some(self.in_use),
-            (.., Revoked) if !has_begun => Some(self.in_use),
             _ => self.cause,
         };
     }

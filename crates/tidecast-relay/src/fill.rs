@@ -134,7 +134,7 @@ impl Sink for ReplicaSink<'_> {
 
     fn scratch(&mut self, layout: &Layout) -> Result<Option<Arc<dyn Scratch>>, SinkError> {
         self.rows.parent().map_or(Ok(()), fs::create_dir_all)?;
-        Ok(Some(Arc::new(ScratchFile::open(self.rows, layout)?)))
+        Ok(Some(Arc::new(ScratchFile::open(self.rows, layout)?.beside_reserved_blocks())))
     }
 
     fn block_reader(&self) -> Option<Arc<dyn BlockReader>> {

@@ -188,6 +188,7 @@ impl Edge {
             grace: None,
             max_channels: Some(u8::MAX),
             only_looks: None,
+            wants_proof: None,
         };
         self.say(moment, session, hello);
         self.say(moment, session, Request::Join(0));

@@ -132,6 +132,7 @@ impl Hostile {
                 grace: None,
                 max_channels: Some(u8::MAX),
                 only_looks: None,
+                wants_proof: None,
             }));
             self.connection = Some((connection, around.now));
             return;
@@ -297,6 +298,7 @@ impl Session {
                 grace: None,
                 max_channels: Some(u8::MAX),
                 only_looks: None,
+                wants_proof: None,
             },
         })
     }

@@ -119,6 +119,9 @@ pub enum Request {
         /// Set if it wants only the offer, so that its leaving is no failed download.
         #[n(20)]
         only_looks: Option<bool>,
+        /// Set if it wants [`Notice::Grace`] with the offer. A gateway's client may read what another's download brings.
+        #[n(21)]
+        wants_proof: Option<bool>,
     },
     /// Asks for a channel's announcement, keys and `MC_JOIN`.
     #[n(1)]
@@ -349,7 +352,7 @@ pub enum Notice {
         #[n(2)]
         platform: Option<Name>,
     },
-    /// Comes once the console has acted on its offer, and after each renewal, if the token's key has a grace. The console shows it in its later hellos.
+    /// Comes once the console has acted on its offer, or with that if it asked, and after each renewal, if the token's key has a grace. The console shows it in its later hellos.
     #[n(25)]
     Grace(#[n(0)] GraceProof),
     /// Answers a renewal whose token is not good. The connection goes on with the token that it had.

@@ -19,18 +19,20 @@ import time
 from connectors_lib import CONTROL, EDGES, Bans, Get, fleet, give_up, host, sh, sniff, until, v4, verdict
 
 ASK, ANSWER = (bytes.fromhex("c01a1a1a1a0000") + it for it in (b"k?", b"k!"))
+# Answers are sealed, but one with a key also has the next pass, whose secret and two tags take this much alone.
+LEAST_WITH_KEY = len(ANSWER) + 64
 fleet(3, slowest="2Mbit", fastest="4Mbit")
 bans = Bans(30 << 20)
-asked, answered, gained = ({kind: [] for kind in bans.KINDS} for _ in range(3))
+asked, answered, refused, gained = ({kind: [] for kind in bans.KINDS} for _ in range(4))
 for n, kind in enumerate(bans.KINDS):
 
     def note(at, source, to, protocol, port, payload, kind=kind):
         if payload.startswith(ASK):
             asked[kind].append(at)
         if payload.startswith(ANSWER):
-            answered[kind].append(at)
+            (answered if len(payload) >= LEAST_WITH_KEY else refused)[kind].append(at)
 
-    sniff(host(f"h{n}", 200 + n), note)
+    sniff(host(f"h{n}", 200 + n), note, multicast=False)
 tokens = bans.tokens(35)
 consoles = {
     kind: Get(f"h{n}", kind, "--wait --max-rate 2Mbit", token=None if CONTROL else tokens[kind])
@@ -61,10 +63,6 @@ if not CONTROL:
 time.sleep(bans.due + 38 - time.time())
 wrong, more = [], 5 * (os.environ.get("FAULT") == "election")
 for kind in bans.KINDS:
-    # Answers are sealed. Those that a console ends on, as banned, were refusals and no keys.
-    is_refused = consoles[kind].ended and re.search(r"error: .*: .*(revoked|withdrawn)", consoles[kind].log())
-    if is_refused:
-        answered[kind] = [at for at in answered[kind] if at < answered[kind][-1] - 1] or answered[kind][:1]
     ask, answer, gain = (it[kind][-1] - bans.due for it in (asked, answered, gained))
     print(
         f"{kind:12} last showed its pass at {ask:+5.1f} s, got a key at {answer:+5.1f} s, and told of a gain at {gain:+5.1f} s"
@@ -74,7 +72,7 @@ for kind in bans.KINDS:
             wrong.append(kind)
     elif answer > 3 + more or gain > 25 + more + 2:
         wrong.append(kind)  # It tells of its progress every 2 s.
-    elif ask < 3 and not is_refused:
+    elif ask < 3 and not refused[kind]:
         give_up(f"{kind} did not show its pass after the ban")
 verdict(
     wrong, f"These were treated wrongly: {wrong}" if wrong else "Each console was served for as long as it should be."

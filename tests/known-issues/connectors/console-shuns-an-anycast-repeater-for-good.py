@@ -1,6 +1,8 @@
 #!/usr/bin/env python3
 """When an anycast route moves, a console can't leave its layers, and then never uses either healthy repeater again.
 
+It must pass.
+
 1. Two repeaters share the anycast address that the map names. A home with no multicast downloads through the first.
 2. The route moves to the second, and the home's line slows from 10 to 6 Mbit/s, so that the console leaves some layers.
 

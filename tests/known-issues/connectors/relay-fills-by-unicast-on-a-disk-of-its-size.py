@@ -1,6 +1,8 @@
 #!/usr/bin/env python3
 """A relay whose disk has the room that the manual asks for finds none for its rows, and takes a whole title from an edge by unicast.
 
+It must pass.
+
 1. A title has 63 MB, so the manual asks for 63 + 1.15 * 63 = 136 MB. The relay has `size = "150MB"`, on an empty disk of 150 MB.
 
 Expected: it fills from the channels. With CONTROL=1 the disk has 250 MB.

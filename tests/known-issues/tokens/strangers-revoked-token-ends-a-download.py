@@ -1,6 +1,8 @@
 #!/usr/bin/env python3
 """A download that waits for a new token ends as revoked if it is given another identity's revoked one.
 
+It must pass.
+
 1. A player's token expires during a download, which then waits for another.
 2. The launcher writes the token of another account, which is revoked. Ten seconds later it writes the player's new one.
 

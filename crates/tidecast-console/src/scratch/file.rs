@@ -43,6 +43,7 @@ pub struct ScratchFile {
     is_full: AtomicBool,
     /// Whether the blocks have once been too many for its disk. They must be going to another.
     has_disk_to_itself: AtomicBool,
+    are_blocks_reserved: bool,
 }
 
 impl ScratchFile {
@@ -68,7 +69,14 @@ impl ScratchFile {
             can_punch,
             is_full,
             has_disk_to_itself: false.into(),
+            are_blocks_reserved: false,
         })
+    }
+
+    /// Says that the sink has taken the room for all its blocks already, so that only rows need more.
+    pub fn beside_reserved_blocks(mut self) -> Self {
+        self.are_blocks_reserved = true;
+        self
     }
 
     /// What a new file asks of its disk for `missing` bytes, where blocks will take `blocks` bytes more.
@@ -114,8 +122,11 @@ impl ScratchFile {
     /// Whether rows for `missing` bytes fit on its disk, where blocks will take `blocks` bytes more.
     pub(crate) fn has_room_beside(&self, missing: u64, blocks: u64) -> bool {
         let file = self.rows.file();
-        let demand =
+        let mut demand =
             Demand { rows_taken: file.taken(), ..Self::demand(&self.layout, missing, blocks) };
+        if self.are_blocks_reserved {
+            (demand.blocks, demand.generation) = (0, 0);
+        }
         let room = file.free_bytes().map(|free| Room { free, can_punch: self.can_punch });
         !self.is_full.load(Relaxed) && room.is_ok_and(|room| room.plan(demand) == Plan::Channels)
     }

@@ -205,3 +205,14 @@ fn rows_make_way_for_a_sink_that_reserves_its_room_at_its_first_write() {
         assert!(run.finish().1.bytes == title.bytes);
     });
 }
+
+#[test]
+fn rows_beside_reserved_blocks_need_room_only_for_themselves() {
+    let title = Title::new(16 * SPAN);
+    let length = title.layout.length();
+    on_tmpfs(((length * 3 / 2) >> 20) as u32, |folder| {
+        let rows = ScratchFile::open(folder.join("rows"), &title.layout).unwrap();
+        assert!(!rows.has_room_for(length));
+        assert!(rows.beside_reserved_blocks().has_room_for(length));
+    });
+}

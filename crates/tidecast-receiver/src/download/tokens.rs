@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use tidecast_wire::catalogue::MAX_CHANNELS;
+use tidecast_wire::message::Request;
 use tidecast_wire::time::Time;
 
 use super::DownloadState;
@@ -17,6 +19,18 @@ impl DownloadState {
 
     pub(crate) fn share_tokens(&mut self, tokens: Tokens, guess_life: GuessLife) {
         (self.token.tokens, self.token.guess_life) = (tokens, Some(guess_life));
+    }
+
+    pub(super) fn hello(&mut self, now: Time) -> Request {
+        let (token, grace) = (self.token.for_hello(now), self.token.tokens.grace());
+        Request::Hello {
+            token,
+            name: self.settings.name.clone(),
+            grace: grace.proof.filter(|_| grace.is_under_way != Some(false)),
+            max_channels: Some(MAX_CHANNELS as u8),
+            only_looks: self.wanted.is_none.then_some(true),
+            wants_proof: grace.is_under_way.and(Some(true)),
+        }
     }
 
     pub(super) fn follow_token(&mut self, now: Time) {

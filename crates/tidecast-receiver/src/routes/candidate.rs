@@ -27,6 +27,8 @@ pub(super) struct Candidate {
     /// How many trials it has lost, and when it may have another.
     pub defeats: u32,
     pub next_trial: Time,
+    /// Whether it has been the route in use, which a repeater is only once it has acted on a leave.
+    pub was_used: bool,
     probe: Option<Probe>,
 }
 
@@ -34,7 +36,18 @@ impl Candidate {
     pub fn new(route: Route, seed: [u8; 32]) -> Self {
         let tunnel = route.repeater().map(|at| Box::new(tidecast_amt::Gateway::new(at, seed)));
         let (gateway, heard, gave_bps, peak_bps, defeats, next_trial, probe) = Default::default();
-        Self { route, tunnel, gateway, heard, gave_bps, peak_bps, defeats, next_trial, probe }
+        Self {
+            route,
+            tunnel,
+            gateway,
+            heard,
+            gave_bps,
+            peak_bps,
+            defeats,
+            next_trial,
+            was_used: false,
+            probe,
+        }
     }
 
     /// The channel packet in a datagram, if that is from this route's repeater.
@@ -61,6 +74,12 @@ impl Candidate {
 
     pub fn may_be_forgotten(&self) -> bool {
         self.tunnel.as_ref().is_some_and(|tunnel| tunnel.poll_timeout().is_none())
+    }
+
+    /// A repeater that once acted on leaves may only have stopped hearing them, as when an anycast route
+    /// moves. So its address may be probed afresh once its flows have run out.
+    pub fn deserves_fresh_start(&self) -> bool {
+        self.was_used && self.is_shunned() && self.may_be_forgotten()
     }
 
     pub fn has_passed(&self) -> bool {

@@ -92,6 +92,7 @@ impl Routes {
         offered.extend(named.iter().copied().map(Route::Provider));
         offered.push(Route::Unicast);
         others.retain(|it| offered.contains(&it.route) || !it.may_be_forgotten());
+        others.retain(|it| !it.deserves_fresh_start());
         for &route in offered.iter() {
             if route != current.route && others.iter().all(|it| it.route != route) {
                 others.push(Candidate::new(route, rng.random()));
@@ -131,6 +132,7 @@ impl Routes {
         next.stop_probe(now, outbox);
         self.current.gateway = std::mem::replace(gateway, std::mem::take(&mut next.gateway));
         std::mem::swap(&mut self.current, next);
+        self.current.was_used = true;
         (self.current.heard, self.meter) = (None, Meter::default());
         outbox.tunnelled = self.current.tunnel.as_ref().map(|_| Vec::new());
         outbox.event(Event::Rerouted(to));

@@ -288,3 +288,17 @@ fn a_repeater_that_ignores_leaves_is_never_used_and_is_soon_asked_for_nothing() 
     home.ignores_leaves[0] = false;
     assert_eq!(home.run(600), []);
 }
+
+#[test]
+fn a_repeater_in_use_that_stops_hearing_leaves_is_taken_again_once_its_flows_have_run_out() {
+    let mut home = Home::new([0, 0, 100]);
+    assert_eq!(home.run(10), [PROVIDER]);
+    home.outbox.join(NEXT_GROUP, &[EDGE.ip()]);
+    home.run(1);
+    home.ignores_leaves[1] = true;
+    home.outbox.leave(NEXT_GROUP);
+    assert_eq!(home.run(12), [Route::Native]);
+    home.ignores_leaves[1] = false;
+    home.groups[1].clear();
+    assert_eq!(home.run(15), [PROVIDER]);
+}

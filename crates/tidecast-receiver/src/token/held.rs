@@ -17,8 +17,15 @@ pub(super) const KEPT: usize = 8;
 #[derive(Clone, Default)]
 pub struct Tokens {
     held: Arc<Mutex<Vec<Held>>>,
+    grace: Arc<Mutex<Grace>>,
+}
+
+#[derive(Default)]
+pub(crate) struct Grace {
     /// Shows that a download of the title has begun.
-    grace: Arc<Mutex<Option<GraceProof>>>,
+    pub proof: Option<GraceProof>,
+    /// Whether one is under way, if the application says that itself.
+    pub is_under_way: Option<bool>,
 }
 
 #[derive(Clone)]
@@ -55,9 +62,23 @@ impl Tokens {
         }
     }
 
-    /// The same tokens, for a download that is to earn no grace for any other.
-    pub fn without_grace(&self) -> Self {
-        Self { grace: Arc::default(), ..self.clone() }
+    /// Says whether the tokens' holder is part-way through the title, for an application that passes it on.
+    /// From the first call on, that alone decides whether their look-ups and downloads have a grace.
+    pub fn set_under_way(&self, is_under_way: bool) {
+        self.grace().is_under_way = Some(is_under_way);
+    }
+
+    /// A download has finished, so its grace is over.
+    pub fn note_finished(&self) {
+        let mut grace = self.grace();
+        if grace.is_under_way.is_none() {
+            grace.proof = None;
+        }
+    }
+
+    /// When the last token that an edge accepted expires.
+    pub fn expires(&self) -> Option<Time> {
+        self.held().iter().rev().find_map(Held::expires)
     }
 
     /// The platform that an edge named as it accepted the newest token.
@@ -119,7 +140,7 @@ impl Tokens {
         self.held().iter().rfind(|held| is_wanted(held)).cloned()
     }
 
-    pub(crate) fn grace(&self) -> MutexGuard<'_, Option<GraceProof>> {
+    pub(crate) fn grace(&self) -> MutexGuard<'_, Grace> {
         self.grace.lock().unwrap_or_else(PoisonError::into_inner)
     }
 

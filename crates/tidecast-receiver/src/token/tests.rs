@@ -99,8 +99,32 @@ fn no_earlier_refusal_hides_that_a_fresh_token_is_revoked() {
             was_accepted.then(|| accept(&mut token, 0, 60));
             assert_eq!(refuse(&mut token, earlier).1, Some(RENEWAL_WAIT));
             token.tokens.renew("a.fresh.one");
-            assert_eq!(refuse(&mut token, Revoked), ("a.fresh.one".into(), None));
+            if earlier == BadToken {
+                assert_eq!(refuse(&mut token, Revoked), ("a.fresh.one".into(), None));
+            } else {
+                assert_eq!(refuse(&mut token, Revoked), ("a.fresh.one".into(), AT_ONCE));
+                assert_eq!(refuse(&mut token, Revoked), ("first".into(), None));
+            }
         }
+    }
+}
+
+#[test]
+fn another_identitys_revoked_token_does_not_end_the_wait_of_a_download_or_its_next_part() {
+    let mut token = renewed(&["its.own.one"]);
+    accept(&mut token, 0, 60);
+    refuse(&mut token, TokenExpired);
+    token.tokens.renew("of.a.thief");
+    let next =
+        Token { tokens: token.tokens.for_another_title(), is_patient: true, ..Token::default() };
+    for (mut token, has_begun) in [(token, true), (next, false)] {
+        let answers = [Revoked, TokenExpired]
+            .map(|reason| (token.for_hello(at(0)), token.refused(at(0), reason, has_begun)));
+        assert_eq!(
+            answers,
+            [("of.a.thief".into(), AT_ONCE), ("its.own.one".into(), Some(RENEWAL_WAIT))]
+        );
+        assert_eq!(token.given_up(at(3600)), None);
     }
 }
 

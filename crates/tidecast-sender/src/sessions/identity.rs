@@ -40,6 +40,8 @@ pub(super) struct Identity {
     pub max_channels: u8,
     /// Whether it has said that it wants only the offer.
     pub only_looks: bool,
+    /// Whether it has asked for the proof of its grace with the offer.
+    pub wants_proof: bool,
     voucher: Voucher,
     expires: u64,
     /// The seconds of its key's grace, which count only once its download has begun.
@@ -95,13 +97,13 @@ impl Identity {
             if has_begun {
                 claims.expires = expires.saturating_add(grace);
             }
-            time.judge(|now| claims.check_time(now))?;
-            catalogue.check_entitled(&claims, &name, time.earliest)?;
-            cover = catalogue.needed_branches(&claims, &name, time.earliest).map(Arc::new);
-            // A console forgets its earlier tokens once it is told that this one is good.
+            // This goes first, so that even an expired token tells a console whether a revocation is its own.
             if catalogue.revoked.contains(&claims.console) {
                 return Err(Refusal::Revoked);
             }
+            time.judge(|now| claims.check_time(now))?;
+            catalogue.check_entitled(&claims, &name, time.earliest)?;
+            cover = catalogue.needed_branches(&claims, &name, time.earliest).map(Arc::new);
             (claims.console, Voucher::TokenKey(claims.key, catalogue.token_keys.clone()), expires)
         };
         let (branch, is_warned, renewals) = Default::default();
@@ -113,6 +115,7 @@ impl Identity {
             cover,
             max_channels,
             only_looks: false,
+            wants_proof: false,
             voucher,
             expires,
             grace,
@@ -142,6 +145,7 @@ impl Identity {
             cover: terms.branch.clone().map(|it| vec![it].into()),
             max_channels: DEFAULT_MAX_CHANNELS,
             only_looks: false,
+            wants_proof: false,
             voucher,
             expires: lapses,
             grace: 0,
@@ -160,9 +164,10 @@ impl Identity {
         Some(Terms { console, name, token_key, lapses: self.lapses(), seat, since, branch })
     }
 
-    /// Notes how many channels its hello says that it can follow, and whether it only looks.
-    pub fn following(self, max_channels: Option<u8>, only_looks: bool) -> Self {
-        Self { max_channels: max_channels.unwrap_or(self.max_channels), only_looks, ..self }
+    /// Notes how many channels its hello says that it can follow, and what it wants.
+    pub fn following(self, max_channels: Option<u8>, [only_looks, wants_proof]: [bool; 2]) -> Self {
+        let max_channels = max_channels.unwrap_or(self.max_channels);
+        Self { max_channels, only_looks, wants_proof, ..self }
     }
 
     /// Takes the title that its branch names now, if it asked for one. A session keeps its title.

@@ -144,6 +144,9 @@ impl Session {
             joins: Pacer::default(),
         };
         session.follow_relays(now, shared);
+        if session.identity.wants_proof {
+            session.identity.begin(moment.catalogue, tell);
+        }
         let channel_status = session.channel_status(moment);
         tell(ToConsole::Own(Notice::Offer(Box::new(Offer {
             layout: session.grants.title().layout,

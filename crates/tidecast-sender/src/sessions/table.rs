@@ -211,7 +211,14 @@ impl SessionTable {
             (None | Some(Entry::Unadmitted { refused: true, .. }), _) => return,
             (
                 Some(Entry::Unadmitted { .. }),
-                Message::Own(Request::Hello { token, name, grace, max_channels, only_looks }),
+                Message::Own(Request::Hello {
+                    token,
+                    name,
+                    grace,
+                    max_channels,
+                    only_looks,
+                    wants_proof,
+                }),
             ) => {
                 self.fleet_view = self.shared.fleet_view();
                 // An edge that is alone has only its own wall clock, so it passes no final judgement.
@@ -219,7 +226,12 @@ impl SessionTable {
                     .and_then(|()| {
                         Identity::accept((&token, name, grace), moment.catalogue, connections)
                     })
-                    .map(|who| who.following(max_channels, only_looks == Some(true)))
+                    .map(|who| {
+                        who.following(
+                            max_channels,
+                            [only_looks, wants_proof].map(|it| it == Some(true)),
+                        )
+                    })
                     .inspect(|who| who.confirm(&token, session_id, connections))
                     .and_then(|who| self.admit(moment, (session_id, who), blocks, connections))
             }

@@ -223,6 +223,7 @@ impl TestShard {
                 grace: self.transcript.grace,
                 max_channels: self.transcript.max_channels,
                 only_looks: None,
+                wants_proof: None,
             },
         )[0]
     }

@@ -260,3 +260,13 @@ fn a_console_that_waits_for_its_title_has_no_grace() {
     (shard.edge.catalogue.titles, shard.transcript.wall_clock) = (titles, 100);
     assert_eq!(shard.run_until(2000), [(0, Told::Refused(Refusal::TokenExpired))]);
 }
+
+#[test]
+fn a_revoked_console_is_told_so_though_its_token_has_expired_or_is_for_other_titles() {
+    for claims in [Claims { expires: 0, ..claims() }, Claims { titles: Some(vec![]), ..claims() }] {
+        let mut shard = TestShard::new(room_for(1));
+        shard.transcript.tokens.insert("0", claims);
+        shard.revoke("0");
+        assert_eq!(shard.hello(0, "0"), Told::Refused(Refusal::Revoked));
+    }
+}

@@ -351,3 +351,15 @@ fn a_restart_resumes_and_damage_on_disk_is_never_sent() {
     assert!(fs::read(work.path("patch")).unwrap().starts_with(&cut.body));
     gateway.fetch("patch");
 }
+
+#[test]
+fn a_title_with_no_room_can_be_read_any_number_of_times_while_one_response_stays_open() {
+    let (work, _up) = Workdir::with_fleet();
+    work.publish("game", 16_000_000);
+    let gateway = Gateway::start(&work, "--store-size 5MB");
+    let _slow = gateway.begin("game", &["-r", "1-", "--limit-rate", "1K"]);
+    for _ in 0..4 {
+        let response = gateway.request("game", &["-r", "1-"]);
+        assert!(response.body == fs::read(work.path("game")).unwrap()[1..]);
+    }
+}
