@@ -34,7 +34,7 @@ pub struct Status {
     #[arg(long)]
     links: bool,
     /// Wait up to this long for the fleet to be ready, and exit 0 only if it is: it can serve, no
-    /// edge is catching up or filling, a majority of the edges have every title, and if some are
+    /// edge is catching up or filling, over half of the edges have every title, and if some are
     /// down, it could lose another
     #[arg(long, value_name = "TIME")]
     wait: Option<Span>,
