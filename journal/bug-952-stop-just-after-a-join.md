@@ -1,6 +1,6 @@
 # Bug 952: a download that was stopped just after a join kept that group
 
-**Found by** CI, where `a_stopped_download_leaves_its_groups_and_joins_them_again_when_it_goes_on` failed once. Its output was not kept, and it did not fail in 25 runs of the same code, so this cause was read and is not proven to be that failure's.
+**Found by** CI, where `a_stopped_download_leaves_its_groups_and_joins_them_again_when_it_goes_on` failed once. Its output was not kept. On 4 cores beside 16 busy loops of its own priority, the same code failed 2 runs of 100, both waiting for the leaves.
 
 **Cause.** The watchdog was told of a group at the heartbeat after the join. A process that was stopped in between kept the group for as long as it was stopped. A busy machine widens that window, since a process that is waiting for a core is stopped where it stands.
 

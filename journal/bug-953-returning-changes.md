@@ -17,3 +17,19 @@ Three of the five guessed a fact from its traces: a refusal's text, or whether a
 **Tests.** The five in `history/returns/tests.rs`. They use the new appendix, so they were not run on the old code. The testers' six scripts fail on the old program and pass on the new one.
 
 **Cost.** A build whose launch had come returns held, until its branch is set again. A lost `reschedule` no longer binds a title that was published anew after the restore, with whatever time that publish gave it.
+
+## What those fixes broke
+
+A new tester read them, and showed seven bugs within 20 minutes. Five were new.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| A title returned released, though a leader of 0.5 had refused its repeated withdrawal. | Only the new appendix was read. | A refusal that the appendix does not explain counts as a withdrawal again. |
+| A returning embargo was dropped for a move that was 30 days off. | Any visit in the branch's past counted as a newer move. | The state keeps each move's slot and time. |
+| Bug 953 was still there if `publish` had been run again. | That publish stores the move's time as if it were its own. | A publish that keeps a move's time gives none. |
+| A launched build was held again. | The returning publish overwrote a title that was up. | It never does. Its restriction returns apart, as before. |
+| A build returned with its parts held. | Each part's time was worked out alone. | Parts follow their index. |
+| A build that returned withdrawn could not be published again. | Its index was lost with the entries. | The index returns with the title. |
+| A refused `reschedule` stopped a returning preload. | Its embargo went on the open parts too. | It spares them. |
+
+Four more tests in `history/returns/tests.rs` cover the second to the fifth. They now judge the catalogue that edges serve, where a part with no time is held by its index. The other three have the tester's scripts in `tests/known-issues/history/`.

@@ -4,6 +4,7 @@
 //! does not open. A damaged length looks like a write that was cut short, so `history-length` says how many bytes were
 //! synced at least. The file `history-notes` is replaced as a whole.
 
+use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{self, BufReader, ErrorKind, Read};
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
@@ -68,6 +69,9 @@ pub struct Notes {
     pub archive: ArchiveId,
     /// Restrictions and publishes from entries that lost their slots, until the chain has them again.
     pub orphans: Vec<(Stamp, Edit)>,
+    /// The indexes that those entries kept, by their orphans' IDs.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub indexes: BTreeMap<u64, Bytes>,
     /// Whether the copy has been level with a leader or an archive since it was last empty or damaged.
     #[serde(default)]
     pub vouches: bool,

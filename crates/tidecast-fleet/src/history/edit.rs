@@ -68,6 +68,15 @@ impl Edit {
         )
     }
 
+    /// Until when it would keep a title from players, or `None` for a withdrawal.
+    pub(crate) fn embargo(&self) -> Option<u64> {
+        match self {
+            Self::Withdraw(_) => None,
+            Self::Reschedule(_, at) => Some(*at),
+            _ => Some(0),
+        }
+    }
+
     /// The part of it that may take access away. The time of a release or of a branch's move does,
     /// if it is later than the last.
     pub(crate) fn restriction(&self) -> Option<Self> {

@@ -112,19 +112,12 @@ pub struct Appendix {
     /// Why edits found no room, by their stamps' IDs. Their verdicts have a refusal that 0.5 can read.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub shortages: Vec<(u64, String)>,
-    #[serde(skip_serializing_if = "Vec::is_empty")]
-    pub missed: Vec<Missed>,
+    /// The [embargo](Edit::embargo) of each edit that was refused for want of its title, by its stamp's ID.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub missed: BTreeMap<u64, u64>,
     /// The time of day of a `Start`, in milliseconds since 1970, if the edges' clocks agreed on it.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub started_at: Option<u64>,
-}
-
-/// A withdrawal or an embargo of a title that the fleet did not have. It binds that title if an edge brings it back.
-#[derive(Debug, PartialEq, Serialize, Deserialize)]
-pub struct Missed {
-    pub title: Name,
-    /// The embargo's end.
-    pub until: Option<u64>,
 }
 
 /// Consoles that an entry's edits named, and left revoked or not as they were.

@@ -3,6 +3,7 @@
 use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 
+use bytes::Bytes;
 use tidecast_wire::catalogue::Title;
 use tidecast_wire::ids::Name;
 
@@ -33,7 +34,7 @@ impl Chain {
         };
         let before_bans = last_before(own.last(), false);
         let verdicts = self.whole_verdicts_after(fork);
-        let own_times = verdicts.iter().filter_map(|(.., verdict)| own_time(verdict)).collect();
+        let own_times = own_times(verdicts.iter().map(|it| &it.2));
         for (slot, id, verdict) in verdicts {
             let stamped =
                 |seen, added| move |edit| (Stamp { seen, id: id.wrapping_add(added) }, edit);
@@ -52,6 +53,15 @@ impl Chain {
         publishes
     }
 
+    /// The indexes that it keeps of these orphans' builds, without which their folders could not be published again.
+    pub(crate) fn indexes_of(&self, orphans: &[(Stamp, Edit)]) -> BTreeMap<u64, Bytes> {
+        let index = |(stamp, edit): &(Stamp, Edit)| match edit {
+            Edit::Publish(_, title) => Some((stamp.id, self.index(title.layout.object())?)),
+            _ => None,
+        };
+        orphans.iter().filter_map(index).collect()
+    }
+
     /// The titles that this history has published since it parted from the `winner`, and that can't return there.
     pub fn titles_lost_to(&self, winner: &Self) -> BTreeSet<Name> {
         let mut places = (0..=self.head().slot).rev().filter_map(|slot| self.place(slot));
@@ -60,9 +70,11 @@ impl Chain {
         let lost = self.orphans(fork, winner).into_iter().filter_map(|(stamp, edit)| {
             let Edit::Publish(name, title) = edit else { return None };
             let listed = state.catalogue.titles.get(&name).filter(|it| !it.withdrawn);
-            let is_kept = listed.is_some_and(|it| it.layout.object() == title.layout.object())
-                || title.withdrawn
- || matches!(state.list_again(name.clone(), title, stamp.seen.slot), Ok(Edit::Publish(_, it)) if !it.withdrawn);
+            let is_listed = listed.is_some_and(|it| it.layout.object() == title.layout.object());
+            let was_withdrawn = title.withdrawn;
+            let again = state.list_again(name.clone(), title, stamp.seen.slot);
+            let returns = matches!(again, Ok(Edit::Publish(_, it)) if !it.withdrawn);
+            let is_kept = is_listed || was_withdrawn || returns;
             (!is_kept).then(|| name.owner().unwrap_or(name))
         });
         lost.collect()
@@ -107,14 +119,27 @@ impl Chain {
     }
 }
 
-/// The release time that a verdict gives a title, other than by a branch's move.
-fn own_time(verdict: &Verdict) -> Option<(Name, Option<u64>)> {
-    let (Verdict::Made(edit) | Verdict::Reinstated(edit)) = verdict else { return None };
-    match edit {
-        Edit::Publish(name, title) => Some((name.clone(), title.release_at)),
-        Edit::Reschedule(name, at) => Some((name.clone(), Some(*at))),
-        _ => None,
+/// The last release time that each title was given, other than by a branch's move.
+fn own_times<'a>(verdicts: impl Iterator<Item = &'a Verdict>) -> BTreeMap<Name, Option<u64>> {
+    let (mut own, mut by_move) = (BTreeMap::new(), BTreeMap::new());
+    for verdict in verdicts {
+        let (Verdict::Made(edit) | Verdict::Reinstated(edit)) = verdict else { continue };
+        let (name, time) = match edit {
+            // A publish that is run again keeps the time that it finds.
+            Edit::Publish(name, it) if by_move.get(name) != Some(&it.release_at) => {
+                (name, it.release_at)
+            }
+            Edit::Reschedule(name, at) => (name, Some(*at)),
+            Edit::SetBranch { releases, .. } => {
+                by_move.extend(releases.iter().map(|(name, at)| (name, Some(*at))));
+                continue;
+            }
+            _ => continue,
+        };
+        by_move.remove(name);
+        own.insert(name.clone(), time);
     }
+    own
 }
 
 impl State {
@@ -130,7 +155,9 @@ impl State {
             return None;
         };
         let title = self.catalogue.titles.get(&name)?;
-        let release_at = title.release_at.max(own_times[&name]);
+        // Parts follow their index, but for a preload's open ones, which have no time.
+        let own = own_times.get(name.owner().as_ref().unwrap_or(&name)).copied().flatten();
+        let release_at = title.release_at.map(|at| at.max(own.unwrap_or(0)));
         Some(Edit::Publish(name, Title { release_at, ..Title::clone(title) }))
     }
 

@@ -1,6 +1,6 @@
 //! What the leader takes of the changes that an edge brings back from entries that lost their slots.
 
-use tidecast_wire::catalogue::{Branch, HELD, Title};
+use tidecast_wire::catalogue::{HELD, Title};
 use tidecast_wire::ids::Name;
 
 use super::edit::Edit;
@@ -43,17 +43,12 @@ impl State {
     /// When a branch that has been sent to a title's build since `seen` comes to it. No older hold outlasts that.
     fn due_by_moves(&self, title: &Name, seen: u64) -> u64 {
         let build = whole(title);
-        let arrival = |branch: &Branch| match branch.builds.contains(&build) {
-            true => Some(0),
-            false => branch.arrival(&build, 0),
-        };
-        let is_target = self.targets.get(&build).is_some_and(|slot| *slot > seen);
-        let has_moved = |name: &Name| self.guard.last(&Subject::Branch(name.clone())).grant > seen;
-        let branches = self.catalogue.branches.iter().filter(|it| is_target && has_moved(it.0));
-        branches.filter_map(|it| arrival(it.1)).min().unwrap_or(HELD)
+        let branches = self.catalogue.branches.iter().filter(|(_, branch)| branch.has(&build));
+        let moves = branches.filter_map(|it| self.targets.get(&(it.0.clone(), build.clone())));
+        moves.filter(|(slot, _)| *slot > seen).map(|(_, at)| *at).min().unwrap_or(HELD)
     }
 
-    /// A publish, unless its title has been edited since `seen`. One that has been withdrawn, in its own history
+    /// A publish, unless its title is up, or has been edited since `seen`. One that has been withdrawn, in its own history
     /// or in this one, only binds its name.
     pub(crate) fn list_again(
         &self,
@@ -63,10 +58,13 @@ impl State {
     ) -> Result<Edit, Rejection> {
         let subject = Subject::Title(name.clone());
         let is_replaced = |build| self.guard.last(&Subject::Title(build)).grant > seen;
-        if self.guard.last(&subject).any > seen || name.owner().is_some_and(is_replaced) {
+        let is_up = self.catalogue.titles.get(&name).is_some_and(|it| !it.withdrawn);
+        if is_up || self.guard.last(&subject).any > seen || name.owner().is_some_and(is_replaced) {
             return Err(Rejection::Overtaken(subject.to_string()));
         }
-        let embargo = self.missed_embargoes.get(&whole(&name)).filter(|it| it.0 > seen);
+        // Such a part is a preload's, or else edges hold it until its index is out.
+        let is_open = name.is_part() && title.release_at.is_none();
+        let embargo = self.missed_embargoes.get(&whole(&name)).filter(|it| it.0 > seen && !is_open);
         let title = Title { release_at: title.release_at.max(embargo.map(|it| it.1)), ..title };
         let was_missed =
             self.missed_withdrawals.get(&whole(&name)).is_some_and(|slot| *slot > seen);

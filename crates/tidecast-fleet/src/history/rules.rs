@@ -6,7 +6,6 @@ use tidecast_wire::token::{Fingerprint, MAX_TOKEN_KEYS, TokenKey};
 
 use super::command::Intent;
 use super::edit::Edit;
-use super::entry::Missed;
 use super::guard::{Subject, subjects};
 use super::releases::Builds;
 use super::state::State;
@@ -45,18 +44,6 @@ impl State {
         }
         let following = builds.following(&edit, intent);
         Ok([edit].into_iter().chain(following).collect())
-    }
-
-    /// What an edit asks of a title, if it will be refused for want of that. The fleet may have lost it.
-    pub(crate) fn would_miss(&self, edit: &Edit) -> Option<Missed> {
-        let (title, until) = match edit {
-            Edit::Withdraw(name) => (name.clone(), None),
-            Edit::Reschedule(name, at) => (name.clone(), Some(*at)),
-            _ => return None,
-        };
-        let is_unknown =
-            matches!(self.check(edit, &self.catalogue), Err(Rejection::UnknownTitle(_)));
-        is_unknown.then_some(Missed { title, until })
     }
 
     pub(crate) fn has_edited(&self, edit: &Edit) -> bool {

@@ -10,7 +10,7 @@ use tidecast_wire::catalogue::{Catalogue, Title};
 use tidecast_wire::ids::{EdgeId, Name};
 
 use super::edit::Edit;
-use super::entry::{Appendix, Body, Missed, Place, Start, Verdict};
+use super::entry::{Appendix, Body, Place, Start, Verdict};
 use super::guard::Guard;
 use super::memory::SpareMemory;
 use super::roster::Members;
@@ -41,9 +41,9 @@ pub struct State {
     pub(crate) limits: MapS<EdgeId, SpareMemory>,
     /// The slot of each branch's last rollback, unless it has gone forward since.
     rollbacks: MapS<Name, u64>,
-    /// The slot in which a branch was last sent to each build.
-    pub(super) targets: MapS<Name, u64>,
-    /// The slot of each title's last [`Missed`] withdrawal, and that of its last such embargo, with the end of it.
+    /// For a branch and a build, the slot and the time of the last move there that has not been called off.
+    pub(super) targets: MapS<(Name, Name), (u64, u64)>,
+    /// The slot of each title's last [missed](Self::miss) withdrawal, and that of its last such embargo, with the end of it.
     pub(super) missed_withdrawals: MapS<Name, u64>,
     pub(super) missed_embargoes: MapS<Name, (u64, u64)>,
     /// The slot in which each edit was decided, by its stamp's ID, with any refusal.
@@ -64,7 +64,6 @@ impl State {
         for edit in appendix.repeats.as_ref().map(|it| it.edits(self)).iter().flatten() {
             self.guard.note(edit, place.slot, Some(&self.catalogue));
         }
-        appendix.missed.iter().for_each(|it| self.miss(it, place.slot));
         match body {
             Body::Genesis(first) => {
                 let catalogue = self.catalogue();
@@ -79,7 +78,11 @@ impl State {
                 (self.group, self.reserved, self.start) = (place, start.last_epoch, start.into());
             }
             Body::Verdicts(verdicts) => {
-                verdicts.iter().for_each(|(id, verdict)| self.decide(*id, verdict, place.slot));
+                for (id, verdict) in &verdicts {
+                    self.decide(*id, verdict, place.slot);
+                    // A leader of 0.5 did not say what was asked, and a withdrawal is the safe guess.
+                    self.miss(verdict, appendix.missed.get(id).copied(), place.slot);
+                }
             }
             Body::Reserve(last_epoch) => self.reserved = last_epoch,
             Body::Voters(voters) => self.edit_members(|members| members.voters = voters),
@@ -113,11 +116,16 @@ impl State {
         self.decided.insert_cow(id, (slot, refusal));
     }
 
-    pub(crate) fn miss(&mut self, Missed { title, until }: &Missed, slot: u64) {
-        match until {
-            Some(at) => _ = self.missed_embargoes.insert_cow(title.clone(), (slot, *at)),
+    /// Notes an edit that was refused for want of its title, and returns whether it was. The fleet may have lost
+    /// that title, and an edge may bring it back.
+    pub(crate) fn miss(&mut self, verdict: &Verdict, embargo: Option<u64>, slot: u64) -> bool {
+        let Verdict::Refused(Rejection::UnknownTitle(title)) = verdict else { return false };
+        match embargo {
+            Some(0) => {}
+            Some(at) => _ = self.missed_embargoes.insert_cow(title.clone(), (slot, at)),
             None => _ = self.missed_withdrawals.insert_cow(title.clone(), slot),
         }
+        true
     }
 
     /// Makes an edit's [restriction](Edit::restriction), which brings no release or move forward.
@@ -213,10 +221,13 @@ impl State {
 
     fn note_move(&mut self, edit: &Edit, slot: u64) {
         let Edit::SetBranch { name, branch, now, .. } = edit else { return };
-        if let Some(to) = branch.as_ref().and_then(|it| it.last_move()) {
-            self.targets.insert_cow(to.build, slot);
-        }
         let old = self.catalogue.branches.get(name).cloned().unwrap_or_default();
+        if let Some(replaced) = old.coming(*now) {
+            self.targets.remove_cow(&(name.clone(), replaced.build.clone()));
+        }
+        if let Some(to) = branch.as_ref().and_then(|it| it.last_move()) {
+            self.targets.insert_cow((name.clone(), to.build), (slot, to.at));
+        }
         match branch.as_ref().and_then(|new| new.current(*now)) {
             Some(build) if old.current(*now) == Some(build) => {}
             Some(build) if old.builds.contains(build) => {

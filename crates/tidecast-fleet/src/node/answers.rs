@@ -13,6 +13,7 @@ use super::message::{GroupMessage, Message, Request};
 use super::reads::STOPPED_AFTER;
 use super::state::Node;
 use super::state::calls::{Sent, Shown, Waiting};
+use crate::copy::Notes;
 use crate::error::{Error, Rejection, edge_list};
 use crate::history::command::Command;
 use crate::history::edit::Edit;
@@ -29,14 +30,16 @@ const LISTEN_FOR_GIVEN_UP: Duration = Duration::from_secs(1);
 /// How long the rest then get to start a group.
 const GO_ON_TIMEOUT: Duration = Duration::from_secs(8);
 
-fn undecided(orphans: &[(Stamp, Edit)], state: &State) -> Vec<Request> {
+fn undecided(Notes { orphans, indexes, .. }: &Notes, state: &State) -> Vec<Request> {
     let open = orphans.iter().filter(|(stamp, _)| state.decided.get(&stamp.id).is_none());
-    open.take(ORPHANS_AT_ONCE).cloned().map(Request::orphan).collect()
+    let mut requests = Vec::from_iter(open.take(ORPHANS_AT_ONCE).cloned().map(Request::orphan));
+    requests.iter_mut().for_each(|it| it.intent.indexes.extend(indexes.get(&it.stamp.id).cloned()));
+    requests
 }
 
 /// Offers orphans to the group of a history in which this edge has no part. Any of its voters may lead.
-pub(super) fn offer_orphans(orphans: &[(Stamp, Edit)], state: &State, host: &mut dyn Host) {
-    let requests = undecided(orphans, state);
+pub(super) fn offer_orphans(notes: &Notes, state: &State, host: &mut dyn Host) {
+    let requests = undecided(notes, state);
     for voter in state.members.voters.new.iter().filter(|_| !requests.is_empty()) {
         host.send(*voter, Message::Group(state.group, GroupMessage::Propose(requests.clone())));
     }
@@ -54,14 +57,14 @@ impl Node {
     }
 
     pub(super) fn send_edits(&mut self, host: &mut dyn Host) {
-        let (state, orphans) = (self.chain.state(), &self.saver.notes().orphans);
+        let (state, notes) = (self.chain.state(), self.saver.notes());
         // Its own addition may have been lost with them, and no leader then calls it.
-        if !orphans.is_empty()
+        if !notes.orphans.is_empty()
             && self.known_leader().is_none()
             && !self.has_left()
             && self.calls.orphans_sent.renew(0, host.now())
         {
-            offer_orphans(orphans, state, host);
+            offer_orphans(notes, state, host);
         }
         let (Some(member), Some(_)) = (&self.member, self.known_leader()) else { return };
         let (term, now, mut requests) = (member.term, host.now(), Vec::new());
@@ -69,8 +72,8 @@ impl Node {
             return;
         }
         let is_open = |stamp: &Stamp| state.decided.get(&stamp.id).is_none();
-        if !orphans.is_empty() && self.calls.orphans_sent.renew(term, now) {
-            requests = undecided(orphans, state);
+        if !notes.orphans.is_empty() && self.calls.orphans_sent.renew(term, now) {
+            requests = undecided(notes, state);
         }
         for Waiting { call, sent, .. } in self.calls.waiting.values_mut() {
             if let Call::Edit(stamp, command) = call

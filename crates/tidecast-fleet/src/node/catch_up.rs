@@ -13,6 +13,7 @@ use super::host::{Host, Rule, within};
 use super::message::Message;
 use super::state::Node;
 use crate::archive::Tail;
+use crate::copy::Notes;
 use crate::history::chain::BadEntry;
 use crate::history::entry::Place;
 use crate::history::seal::Flaw;
@@ -89,17 +90,19 @@ impl Node {
         let seen = chain.head();
         tail.extend(&mut chain)?;
         self.dissolve("the archive holds another history", host);
+        let orphans = self.chain.orphans(seen, &chain);
+        let left = Notes { indexes: self.chain.indexes_of(&orphans), orphans, ..Notes::default() };
         // A `Start` enters a chain only after it has won its slot, so an archive that lacks it was rolled back.
         if self.chain.state().group.slot >= fork.slot
             && self.chain.archive() >= tail.archive
             && !host.breaks(Rule::StopAtConflict)
         {
-            offer_orphans(&self.chain.orphans(seen, &chain), chain.state(), host);
+            offer_orphans(&left, chain.state(), host);
             return Err(fork);
         }
         let lost = fork.slot..=self.chain.head().slot;
         tracing::warn!(?lost, "giving up entries whose slots the archive holds differently");
-        self.saver.cut(seen.slot, self.chain.orphans(seen, &chain).into_iter());
+        self.saver.cut(seen.slot, left);
         self.chain = chain;
         Ok(())
     }

@@ -103,11 +103,7 @@ impl Node {
                 let seen = Some(request.stamp.seen).filter(|seen| self.chain.contains(*seen));
                 let seen = if host.breaks(Rule::GuardEdits) { Some(state.head) } else { seen };
                 let seen = seen.map_or(0, |seen| seen.slot);
-                if let Some(missed) = state.would_miss(&request.edit).filter(|_| !request.is_orphan)
-                {
-                    state.miss(&missed, state.head.slot + 1);
-                    appendix.missed.push(missed);
-                }
+                let embargo = request.edit.embargo();
                 let indexes = std::mem::take(&mut request.intent.indexes);
                 let rest = request.intent.rest.take();
                 // What was in force once must not be lost for want of room.
@@ -129,6 +125,9 @@ impl Node {
                     .unwrap_or_else(|rejection| vec![Verdict::Refused(rejection)]);
                 for (id, verdict) in ids_from(id).zip(decided) {
                     state.decide(id, &verdict, state.head.slot + 1);
+                    if state.miss(&verdict, embargo, state.head.slot + 1) {
+                        appendix.missed.extend(embargo.map(|until| (id, until)));
+                    }
                     verdicts.push((id, verdict));
                 }
             }

@@ -1,5 +1,5 @@
 use tidecast_trust::ArchiveKey;
-use tidecast_wire::catalogue::{Move, Plan};
+use tidecast_wire::catalogue::{Branch, Move, Plan};
 use tidecast_wire::ids::ObjectId;
 use tidecast_wire::layout::Layout;
 use tidecast_wire::secret::Secret;
@@ -32,7 +32,7 @@ impl History {
     fn ask(&mut self, edit: Edit, hold: bool) -> &mut Self {
         let (state, mut appendix) = (self.0.state(), Appendix::default());
         let intent = Intent { time: Some((NOW, NOW)), hold, ..Intent::default() };
-        appendix.missed.extend(state.would_miss(&edit));
+        appendix.missed.extend(edit.embargo().map(|until| (0, until)));
         match state.judge((edit, &intent), state.head.slot, &state.catalogue) {
             Ok(edits) => self.store(edits.into_iter().map(Verdict::Made), appendix),
             Err(rejection) => self.store([Verdict::Refused(rejection)], appendix),
@@ -64,12 +64,13 @@ impl History {
             };
             winner.store(taken.map(Verdict::Reinstated), Appendix::default());
         }
-        let [part, index] =
-            titles("new").map(|it| match winner.0.state().catalogue.titles.get(&it) {
-                None => Fate::Absent,
-                Some(title) if title.withdrawn => Fate::Withdrawn,
-                Some(title) => Fate::OutAt(title.release_at.unwrap_or(0).max(NOW)),
-            });
+        let mut shown = winner.0.state().catalogue.as_ref().clone();
+        shown.hold_parts_to_their_builds();
+        let [part, index] = titles("new").map(|it| match shown.titles.get(&it) {
+            None => Fate::Absent,
+            Some(title) if title.withdrawn => Fate::Withdrawn,
+            Some(title) => Fate::OutAt(title.release_at.unwrap_or(0).max(NOW)),
+        });
         assert_eq!(part, index);
         index
     }
@@ -133,6 +134,47 @@ fn other_refused_commands_let_a_publish_return_but_no_sooner_than_they_asked() {
     let fate = History::new().after(
         |it| it.publish("new", false),
         |it| it.set("live", "new", 0).ask(Edit::Reschedule(name("new"), LATER), false),
+    );
+    assert_eq!(fate, Fate::OutAt(LATER));
+}
+
+#[test]
+fn a_publish_that_is_run_again_does_not_make_a_moves_time_the_builds_own() {
+    let fate = History::new().after(
+        |it| it.publish("new", true).set("live", "new", SOON).publish("new", false),
+        |it| it,
+    );
+    assert_eq!(fate, Fate::OutAt(HELD));
+}
+
+#[test]
+fn parts_return_with_the_time_of_their_index() {
+    let fate = History::new().after(
+        |it| {
+            it.publish("new", true).set("live", "new", SOON);
+            it.ask(Edit::Reschedule(name("new"), SOON), false)
+        },
+        |it| it,
+    );
+    assert_eq!(fate, Fate::OutAt(SOON));
+}
+
+#[test]
+fn a_publish_that_returns_changes_no_title_that_is_up() {
+    let mut history = History::new();
+    history.publish("new", true).set("live", "new", SOON);
+    let fate = history
+        .after(|it| it.set("live", "old", 0).publish("new", true).set("live", "new", 0), |it| it);
+    assert_eq!(fate, Fate::OutAt(SOON));
+}
+
+#[test]
+fn a_branchs_earlier_visit_to_a_build_ends_no_embargo() {
+    let mut history = History::new();
+    history.publish("new", false).publish("next", false).set("live", "new", 0);
+    let fate = history.after(
+        |it| it.ask(Edit::Reschedule(name("new"), LATER), false),
+        |it| it.set("live", "next", 0).set("live", "new", LATER),
     );
     assert_eq!(fate, Fate::OutAt(LATER));
 }

@@ -84,10 +84,11 @@ impl Saver {
     }
 
     /// Takes note that the chain has given up its entries after a slot.
-    pub fn cut(&mut self, slot: u64, orphans: impl Iterator<Item = (Stamp, Edit)>) {
+    pub fn cut(&mut self, slot: u64, Notes { orphans, indexes, .. }: Notes) {
         self.synced = self.synced.min(slot);
         self.writing.iter_mut().for_each(|writing| writing.reaches = writing.reaches.min(slot));
         self.notes.orphans.extend(orphans);
+        self.notes.indexes.extend(indexes);
         self.are_notes_new = true;
     }
 
@@ -95,7 +96,7 @@ impl Saver {
     pub fn mend(&mut self, slot: u64) {
         tracing::warn!(slot, "the local copy of the history is damaged; writing it again");
         self.notes.vouches = false;
-        self.cut(slot - 1, std::iter::empty());
+        self.cut(slot - 1, Notes::default());
     }
 
     pub fn save(&mut self, chain: &Chain, host: &mut dyn Host) {
@@ -103,6 +104,9 @@ impl Saver {
         let slot_of = |stamp: &Stamp| chain.state().decided.get(&stamp.id).map(|(slot, _)| *slot);
         self.notes.orphans.retain(|(stamp, _)| slot_of(stamp).is_none_or(|it| it > self.synced));
         self.are_notes_new |= self.notes.orphans.len() < orphans;
+        if self.notes.orphans.is_empty() {
+            self.notes.indexes.clear();
+        }
         let (head, has_notes) = (chain.head().slot, self.are_notes_new);
         let is_resting = self.failure.as_ref().is_some_and(|(at, _)| now - *at < RETRY);
         if self.writing.is_some() || is_resting || self.synced == head && !has_notes {
