@@ -8,7 +8,7 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
-from .access import Download
+from .access import RENEWABLE, Download
 
 STATUSES = {0: "OK", 5: "CANCELLED", 101: "BAD_TOKEN", 102: "TOKEN_EXPIRED", 104: "NOT_ENTITLED", 105: "REVOKED"}
 PROGRESS, REFUSED = 0, 1
@@ -81,6 +81,8 @@ class Run:
         event = pointer.contents
         if event.kind == REFUSED:
             self.record.refusals.append((self.now(), event.milliseconds / 1000))
+            if (reason := STATUSES.get(event.reason, "")) in RENEWABLE:
+                self.record.token_refusals.append((self.now(), reason))
         elif event.kind == PROGRESS and event.proven_bytes > self._proven:
             self._proven = event.proven_bytes
             self.record.blocks.append(self.now())
@@ -95,6 +97,7 @@ class Run:
 
     def renew(self, token: str) -> None:
         self._call("download_renew_token", self._download, token.encode())
+        self.record.renewals.append(self.now())
 
     def play(self, rng: random.Random, seconds: float) -> None:
         """For this long at most, keeps asking for other ranges first, as a game would, and reads them."""

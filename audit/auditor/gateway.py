@@ -4,6 +4,7 @@ import contextlib
 import http.client
 import random
 import subprocess
+from collections.abc import Callable
 from pathlib import Path
 
 from .access import Request
@@ -45,7 +46,7 @@ class Gateway:
             file.seek(rng.randrange(file.seek(0, 2) + 1))
             file.truncate() if rng.random() < 0.3 else file.write(rng.randbytes(8))
 
-    def ask(self, request: Request, truth: bytes) -> None:
+    def ask(self, request: Request, truth: bytes, now: Callable[[], float], token: str = "") -> None:
         """Fills in the request, whose `wanted` is empty or FIRST-LAST."""
         if request.wanted:
             first, last = map(int, request.wanted.split("-"))
@@ -54,12 +55,16 @@ class Gateway:
         with contextlib.closing(http.client.HTTPConnection("127.0.0.1", PORT, timeout=PATIENCE_S)) as connection:
             try:
                 headers = {"Range": f"bytes={request.wanted}"} if request.wanted else {}
+                if token:
+                    headers["Authorization"] = f"Bearer {token}"
                 connection.request("GET", f"/{request.title}", headers=headers)
                 response = connection.getresponse()
-                request.status = response.status
+                request.status, request.answered = response.status, now()
                 while part := response.read1():
                     body += part
+                    request.parts.append(now())
                 request.cut_off = bool(response.length)
             except (OSError, http.client.HTTPException):
                 request.cut_off = True
+        request.end = now()
         request.true, request.whole = truth.startswith(body), body == truth

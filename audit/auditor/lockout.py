@@ -6,7 +6,7 @@ from .frames import EPOCH_S
 from .timeline import SLACK_S
 
 WITH_QUORUM_S = 25.0
-# docs/promises.md allows "a moment more for the log to commit", which may take an election.
+# The 25 s count from the commit, which the record does not show, and which may take an election.
 COMMIT_S = 2.0
 MOST_KEYS = 3
 # A console on a busy host reads its packets late. One key too many shows as a whole epoch.

@@ -20,7 +20,7 @@ from pathlib import Path
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from cryptography.hazmat.primitives.serialization import Encoding, PublicFormat
 
-from .access import Download, Request, check_access
+from .access import LOCKOUT_S, Download, Request, check_access
 from .c_library import Run
 from .findings import Findings
 from .gateway import Gateway
@@ -29,12 +29,13 @@ from .kernel_fleet import NAME, KernelFleet
 from .leaks import check_leaks, check_private
 
 # At SLOW, `long` takes 64 s, so it outlasts every lockout.
-SIZES = {"tiny": 1, "small": 300_001, "medium": 3_000_000, "other": 5_000_017, "long": 24_000_000}
+SIZES = {"tiny": 1, "rented": 2_000, "small": 300_001, "medium": 3_000_000, "other": 5_000_017, "long": 24_000_000}
 SLOW, FAST = 3_000_000, 20_000_000
 SERVED_BY_GATEWAY = ["tiny", "small", "medium", "other"]
 STORE_SIZE = 7_000_000
 PLATFORM = "red"
 HUNG_S = 120
+RENTED_S = 10
 
 
 def encode(data: bytes) -> str:
@@ -182,9 +183,33 @@ class SdkDrill:
 
     def ask_gateway(self, title: str, wanted: str = "") -> None:
         request = Request(title, wanted, self.now(), entitled=title in SERVED_BY_GATEWAY, healed=self.healed)
-        self.gateway.ask(request, self.titles[title])
-        request.end = self.now()
+        self.gateway.ask(request, self.titles[title], self.now)
         self.requests.append(request)
+
+    def rent(self, client: Download, seconds: int, ban: Callable[[], object]) -> None:
+        """Keeps reading a title that the gateway's own token does not allow, until well after its lockout."""
+        token = self.token(client, [client.title], seconds)
+
+        def ban_and_wait() -> None:
+            time.sleep(RENTED_S)
+            ban()
+            time.sleep(LOCKOUT_S + 5)
+
+        with ThreadPoolExecutor(1) as pool:
+            waiting = pool.submit(ban_and_wait)
+            while not waiting.done():
+                request = Request(client.title, "", self.now(), 0, client.console, client.key, client.expires)
+                self.gateway.ask(request, self.titles[client.title], self.now, token)
+                self.requests.append(request)
+                time.sleep(0.5)
+            waiting.result()
+
+    def expiring_renter(self, rng: random.Random) -> None:
+        self.rent(self.console("rented"), RENTED_S, lambda: None)
+
+    def revoked_renter(self, rng: random.Random) -> None:
+        client = self.console("rented")
+        self.rent(client, 3600, lambda: self.admin("revoke", client.console, console=client.console))
 
     def browser(self, rng: random.Random) -> None:
         title = rng.choice(list(SIZES))
@@ -230,6 +255,7 @@ class SdkDrill:
         deadline = self.now() + seconds
         actors = [self.saboteur, self.gateway_saboteur, self.certifier, self.chancer, self.latecomer, self.renewer]
         actors += [self.customer, self.expirer, self.key_remover, self.revoker, self.browser] * 2
+        actors += [self.expiring_renter, self.revoked_renter]
         with ThreadPoolExecutor(len(actors)) as pool:
             list(pool.map(repeat, itertools.count(), actors))
 

@@ -16,15 +16,20 @@ CALLS = [
     Call("revoked admin", 10, 11, 1, healed=True),
 ]
 GOOD = Download("patch", "player", end=25, status="OK", whole=True, blocks=[5, 24], refusals=[(10, 5)], healed=True)
-REVOKED = Download("patch", "thief", end=26, status="REVOKED", blocks=[25])
-EXPIRED = Download("patch", "player", expires=10, end=40, status="CANCELLED", blocks=[35])
-LATE = Download("patch", "player", expires=-2, end=30, status="TOKEN_EXPIRED")
-KEYLESS = Download("patch", "player", "stolen", end=40, status="BAD_TOKEN", blocks=[36])
+REVOKED = Download("patch", "thief", end=26, status="REVOKED", blocks=[9, 18, 25])
+BEGUN = Download("patch", "player", end=60, blocks=[9, 18, 27, 35])
+EXPIRED = replace(BEGUN, expires=10, status="CANCELLED", token_refusals=[(36, "TOKEN_EXPIRED")])
+LATE = Download("patch", "player", expires=-2, end=30, status="TOKEN_EXPIRED", token_refusals=[(1, "TOKEN_EXPIRED")])
+KEYLESS = replace(BEGUN, key="stolen", status="BAD_TOKEN", token_refusals=[(37, "BAD_TOKEN")])
 CHANCER = Download("patch", "player", entitled=False, end=1, status="NOT_ENTITLED")
 PARDONED = Download("patch", "thief", start=80, end=81, status="OK", whole=True, blocks=[81], healed=True)
 DOWNLOADS = [GOOD, REVOKED, EXPIRED, LATE, KEYLESS, CHANCER, PARDONED]
 SERVED = Request("patch", "", 0, status=200, whole=True, healed=True)
-REQUESTS = [SERVED, Request("patch", "", 0, status=200, cut_off=True)]
+RENTED = Request("patch", "", 35, 35, "player", expires=10, answered=35, parts=[35], status=200, whole=True)
+REFUSED = Request("patch", "", 41, 41, "player", expires=10, answered=41, status=403)
+LATE_SLICE = Request("patch", "0-9999", 0, 20, answered=9, parts=[20], status=206, whole=True)
+PAUSED = Request("patch", "", 0, 30, answered=1, parts=[1, 30], status=200, whole=True)
+REQUESTS = [SERVED, Request("patch", "", 0, status=200, cut_off=True), RENTED, REFUSED, LATE_SLICE, PAUSED]
 
 
 def test_a_clean_record_passes() -> None:
@@ -35,6 +40,7 @@ def test_a_record_that_tries_too_little_is_void() -> None:
     assert set(check_access([GOOD], REQUESTS, CALLS).counts) == {"void-run"}
     assert set(check_access([it for it in DOWNLOADS if it is not EXPIRED], REQUESTS, CALLS).counts) == {"void-run"}
     assert set(check_access(DOWNLOADS, [], CALLS).counts) == {"void-run"}
+    assert set(check_access(DOWNLOADS, [SERVED, RENTED], CALLS).counts) == {"void-run"}
 
 
 @pytest.mark.parametrize(
@@ -44,6 +50,11 @@ def test_a_record_that_tries_too_little_is_void() -> None:
         (replace(GOOD, whole=False), "wrong-copy"),
         (replace(GOOD, refusals=[(10, 3)]), "silence"),
         (replace(GOOD, end=35), "silence"),
+        (replace(REVOKED, blocks=[9, 25]), "silence"),
+        (replace(EXPIRED, blocks=[9, 18, 35]), "silence"),
+        (replace(EXPIRED, token_refusals=[]), "silence"),
+        (replace(KEYLESS, renewals=[40]), "silence"),
+        (replace(GOOD, end=35, token_refusals=[(24, "BAD_TOKEN")]), "silence"),
         (replace(GOOD, status="CANCELLED"), "not-recovered"),
         (replace(GOOD, status="HUNG"), "hang-or-crash"),
         (replace(GOOD, status="REVOKED"), "wrongly-refused"),
@@ -51,11 +62,11 @@ def test_a_record_that_tries_too_little_is_void() -> None:
         (replace(EXPIRED, status="TOKEN_EXPIRED"), "wrongly-refused"),
         (replace(REVOKED, status="BAD_TOKEN"), "wrongly-refused"),
         (replace(PARDONED, status="REVOKED"), "wrongly-refused"),
-        (replace(REVOKED, blocks=[26.1], end=27), "served-while-banned"),
-        (replace(REVOKED, start=15.1, blocks=[15.2]), "served-while-banned"),
-        (replace(EXPIRED, blocks=[36.1]), "served-while-banned"),
-        (replace(EXPIRED, start=12, blocks=[12.1]), "served-while-banned"),
-        (replace(KEYLESS, blocks=[37.1]), "served-while-banned"),
+        (replace(REVOKED, blocks=[9, 18, 26.1], end=27), "served-while-banned"),
+        (replace(REVOKED, start=15.1, end=16, blocks=[15.2]), "served-while-banned"),
+        (replace(EXPIRED, blocks=[9, 18, 27, 36.1]), "served-while-banned"),
+        (replace(EXPIRED, start=12, end=13, blocks=[12.1], token_refusals=[]), "served-while-banned"),
+        (replace(KEYLESS, blocks=[9, 18, 27, 37.1]), "served-while-banned"),
         (replace(CHANCER, blocks=[0.5]), "served-while-banned"),
     ],
 )
@@ -71,6 +82,15 @@ def test_a_wrong_download(download: Download, check: str) -> None:
         (replace(SERVED, entitled=False), "served-while-banned"),
         (replace(SERVED, status=404, whole=False, healed=False), "wrongly-refused"),
         (replace(SERVED, status=503, whole=False), "not-recovered"),
+        (replace(RENTED, parts=[35, 36.1], end=37), "served-while-banned"),
+        (replace(RENTED, console="thief", expires=99, parts=[40.1], end=41), "served-while-banned"),
+        (replace(RENTED, key="stolen", expires=99, parts=[37.1], end=38), "served-while-banned"),
+        (replace(REFUSED, expires=99), "wrongly-refused"),
+        (replace(REFUSED, start=30), "silence"),
+        (replace(LATE_SLICE, answered=11), "silence"),
+        (replace(LATE_SLICE, wanted="0-99"), "silence"),
+        (replace(PAUSED, parts=[1, 32], end=32), "silence"),
+        (replace(PAUSED, healed=True), "silence"),
     ],
 )
 def test_a_wrong_response(planted: Request, check: str) -> None:
