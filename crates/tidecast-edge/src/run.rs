@@ -152,12 +152,12 @@ async fn serve(
     let (edge, address) = (config.id, config.console_address);
     let (own_fleet, own_stats) = (fleet.clone(), stats.clone());
     tokio::spawn(async move {
-        let health = || EdgeReport::gather(&own_fleet, &store, &own_stats, false).health;
-        until(|| shared.is_in_service() || health() == Health::Voting).await;
+        let report = || EdgeReport::gather(&own_fleet, &store, &own_stats, false);
+        until(|| shared.is_in_service() || report().health == Health::Voting).await;
         if shared.is_in_service() {
             tracing::info!(%edge, %address, "serving consoles");
         }
-        until(|| health().is_ready()).await;
+        until(|| report().is_ready()).await;
         tracing::info!(%edge, "ready, with every title");
         ready();
     });

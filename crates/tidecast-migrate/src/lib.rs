@@ -52,7 +52,7 @@ pub struct OldFleet {
 /// Reads the `logs` of most of a stopped fleet's edges, and checks them against its own record and
 /// those in other `admins`' folders. It changes nothing.
 pub fn read(fleet: &FleetDir, logs: &[PathBuf], admins: &[PathBuf]) -> Result<OldFleet> {
-    let Chosen { state, present, next_epoch, unread } = choose(fleet, logs, admins)?;
+    let Chosen { state, present, files, next_epoch, unread } = choose(fleet, logs, admins)?;
     let listed = BTreeSet::from_iter(fleet.edges().iter().map(|edge| edge.id));
     if let Some(node) = state.membership.nodes.keys().find(|node| !listed.contains(&node.edge)) {
         bail!(
@@ -76,7 +76,7 @@ pub fn read(fleet: &FleetDir, logs: &[PathBuf], admins: &[PathBuf]) -> Result<Ol
         removed: ever.filter(|edge| !listed.contains(edge)).collect(),
         unused_epoch: next_epoch.max(now.saturating_sub(EPOCH_ORIGIN)) + LEAP,
         voters: voters.into_iter().map(|(_, edge)| edge).collect(),
-        migrated: Migrated::new(&state, now),
+        migrated: Migrated::new(&state, files),
         catalogue: Catalogue { titles, revoked, network, token_keys, ..Catalogue::default() },
         unread,
     })
@@ -91,15 +91,20 @@ struct Chosen {
     state: State,
     /// The edges whose logs were read.
     present: BTreeSet<EdgeId>,
+    /// The hashes of those logs.
+    files: BTreeSet<String>,
     next_epoch: u64,
     unread: Vec<String>,
 }
 
 fn choose(fleet: &FleetDir, logs: &[PathBuf], admins: &[PathBuf]) -> Result<Chosen> {
-    let (mut read, mut unread) = (BTreeMap::new(), Vec::new());
+    let (mut read, mut files, mut unread) = (BTreeMap::new(), BTreeSet::new(), Vec::new());
     for path in logs {
-        match Log::read(path) {
-            Ok(log) => _ = read.insert(path.display().to_string(), log),
+        match outline::hash_file(path).and_then(|hash| Ok((hash, Log::read(path)?))) {
+            Ok((hash, log)) => {
+                files.insert(hash);
+                read.insert(path.display().to_string(), log);
+            }
             Err(cause) => unread.push(format!("can't read {}: {cause:#}", path.display())),
         }
     }
@@ -108,7 +113,7 @@ fn choose(fleet: &FleetDir, logs: &[PathBuf], admins: &[PathBuf]) -> Result<Chos
     let state = newest(&read)
         .map_err(|error| unread.iter().cloned().fold(error, anyhow::Error::context))?;
     check_is_whole(fleet, &state, admins)?;
-    Ok(Chosen { state, present, next_epoch, unread })
+    Ok(Chosen { state, present, files, next_epoch, unread })
 }
 
 /// The state that Raft would go on from: that of the newest log among a majority.

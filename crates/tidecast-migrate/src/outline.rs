@@ -1,11 +1,11 @@
 //! Telling whether an old fleet has gone on since it was migrated, as it may on the way back.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::fs::File;
 use std::path::Path;
 use std::sync::Arc;
-use std::time::SystemTime;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use immutable_chunkmap::set::SetS;
 use serde::{Deserialize, Serialize};
 use tidecast_trust::{FleetDir, read_toml, write_private};
@@ -35,8 +35,8 @@ pub struct Outline {
 /// A note in each edge's folder of the log that was migrated.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Migrated {
-    /// When, in seconds since 1970.
-    at: u64,
+    /// The hash of its file, and of each other log's that it covers.
+    files: BTreeSet<String>,
     /// The term and the index of its last entry.
     end: (u64, u64),
     /// The hash of its [`Outline`].
@@ -73,9 +73,9 @@ impl Outline {
 }
 
 impl Migrated {
-    pub(crate) fn new(state: &State, at: u64) -> Self {
+    pub(crate) fn new(state: &State, files: BTreeSet<String>) -> Self {
         let end = state.applied.map_or((0, 0), |end| (end.term(), end.index));
-        Self { at, end, outline: Outline::of(state).hash() }
+        Self { files, end, outline: Outline::of(state).hash() }
     }
 
     /// Writes it beside each edge's config.
@@ -89,25 +89,29 @@ impl Migrated {
     }
 }
 
-/// Fails if an edge's old log has changes from after the migration, which the archive lacks.
+/// Fails if an edge's old log has later changes than the logs that were migrated.
 pub fn check_edge(config: &Path, data_dir: &Path) -> Result<()> {
     let (note, path) = (config.with_file_name(FILE_NAME), data_dir.join(LOG_NAME));
     if !note.exists() || !path.exists() {
         return Ok(());
     }
     let migrated: Migrated = read_toml(note)?;
-    // Replaying a log can take more memory than the edge has. One that can't be read shows nothing.
-    let written = path.metadata()?.modified()?.duration_since(SystemTime::UNIX_EPOCH);
-    let is_later = written.is_ok_and(|at| at.as_secs() > migrated.at);
-    let Some(Ok(log)) = is_later.then(|| Log::read(&path)) else { return Ok(()) };
-    let own = Migrated::new(&log.state, migrated.at);
+    let hash = hash_file(&path).with_context(|| format!("can't read {}", path.display()))?;
+    // Replaying a log can take much memory. One that is damaged shows nothing.
+    let is_other = !migrated.files.contains(&hash);
+    let Some(Ok(log)) = is_other.then(|| Log::read(&path)) else { return Ok(()) };
+    let own = Migrated::new(&log.state, [hash].into());
     ensure!(
-        own.end <= migrated.end || own.outline == migrated.outline,
-        "{} has changes from after the fleet was migrated. Run `tidecast migrate` with new copies of \
-         the logs, or delete that file to give its changes up",
+        own.end < migrated.end || own.outline == migrated.outline,
+        "{} has changes from after the fleet was migrated, or after its logs were copied. Run \
+         `tidecast migrate` with new copies of the logs, or delete that file to give its changes up",
         path.display()
     );
     Ok(())
+}
+
+pub fn hash_file(path: &Path) -> Result<String> {
+    Ok(blake3::Hasher::new().update_reader(File::open(path)?)?.finalize().to_string())
 }
 
 fn titles(all: &BTreeMap<Name, Arc<Title>>) -> BTreeMap<Name, (ObjectId, Option<u64>, bool)> {

@@ -8,12 +8,15 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use clap::{ArgGroup, Args, Subcommand};
 use serde::Serialize;
-use tidecast_edge::admin::{Client, Step};
+use tidecast_edge::admin::{self, Client, Step};
 use tidecast_trust::units::Span;
 use tidecast_trust::{CERTIFICATE_LIFE, Certificate, FleetDir, Role, Serial};
 use tidecast_wire::ids::EdgeId;
 
 use crate::{FleetOption, note, plain_name, print_json, print_table, say};
+
+const UNINFORMED: &str = "neither an edge nor the archive answers this folder, so a new certificate \
+    may be revoked already";
 
 #[derive(Subcommand)]
 pub enum Certificates {
@@ -205,6 +208,12 @@ impl Renew {
         let edges = Vec::from_iter(
             fleet.edges().iter().map(|edge| edge.id).filter(|id| is_wanted(&Role::Edge(*id))),
         );
+        // An edge may need its new certificate before anything can answer.
+        if !edges.is_empty()
+            && let Err(error) = admin::hear_archive(&mut fleet)
+        {
+            note!("Warning: {UNINFORMED}: {error}");
+        }
         let client = Client::new(&fleet)?;
         for id in edges {
             let new = fleet.renew(Role::Edge(id), life)?;
@@ -235,8 +244,10 @@ fn report_renewal(certificate: Option<Certificate>) -> Result<()> {
 
 impl IssueAdmin {
     fn run(self, role: Role) -> Result<()> {
-        let ((fleet, _lock), holder) =
+        let ((mut fleet, _lock), holder) =
             (self.fleet.open_with_edges()?, format!("{}-{}", role.name(), self.name));
+        admin::hear_archive(&mut fleet)
+            .with_context(|| format!("nothing was issued, as {UNINFORMED}"))?;
         if role == Role::Studio {
             crate::studios::check_prefix(&fleet, &format!("{}-", self.name))?;
         }
@@ -361,11 +372,9 @@ pub fn revoke(
     for edge in uninformed {
         note!("Edge {edge} has not confirmed this. It learns from the first edge that it reaches");
     }
-    let Some(archived) = archived else {
-        note!("The archive gets this once the fleet has a majority again");
-        return Ok(());
-    };
-    archived.context("the edges have the revocation, but their history does not: run this again")
+    archived
+        .ok_or(admin::Error::ShutsOutMajority)?
+        .context("the edges have the revocation, but their history does not: run this again")
 }
 
 impl Life {

@@ -59,8 +59,11 @@ impl FleetOption {
     pub fn change_both<T>(&self, command: impl FnOnce(&mut FleetDir) -> Result<T>) -> Result<T> {
         let (mut fleet, _lock) = self.open_with_edges()?;
         let outcome = command(&mut fleet);
+        // The edges that are left take a moment to notice that they are too few.
+        let failure = outcome.as_ref().err().and_then(anyhow::Error::downcast_ref);
+        let is_stopped = matches!(failure, Some(admin::Error::ShutsOutMajority));
         match Client::new(&fleet) {
-            Ok(client) if is_made(&outcome) && client.has_majority() => {
+            Ok(client) if is_made(&outcome) && !is_stopped && client.has_majority() => {
                 self.witness(&client, outcome)
             }
             _ => outcome,

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, bail};
 use clap::Args;
 use indicatif::DecimalBytes;
-use tidecast_edge::admin::{self, EdgeReport, EdgeStatus};
+use tidecast_edge::admin::{self, EdgeReport, EdgeStatus, HISTORY_WAIT};
 use tidecast_trust::units::Span;
 
 use crate::network::print_links;
@@ -18,8 +18,6 @@ use crate::{FleetOption, note, print_json, print_table, say};
 
 /// How long `--wait` takes a silent edge or relay for one that is starting, and not one that is down.
 const STARTING: Duration = Duration::from_secs(3);
-/// How long a fleet that has just had a majority may take to name the end of its history.
-const HISTORY_WAIT: Duration = Duration::from_secs(5);
 /// Reports that are older than this are not shown.
 const FRESH: Duration = Duration::from_secs(1);
 
@@ -49,39 +47,35 @@ impl Status {
             status.ready && (all_answer || started.elapsed() >= STARTING)
         };
         let unmarked = client.mark_old_archives();
-        let mut ask = || self.ask(&mut client);
-        let (mut status, mut has_lost_changes) = ask();
+        let mut ask = || self.ask(&mut client, &unmarked);
+        let mut status = ask();
         while !is_settled(&status) && self.wait.is_some_and(|wait| started.elapsed() < wait.0) {
             sleep(Duration::from_millis(100));
-            (status, has_lost_changes) = ask();
+            status = ask();
         }
-        status.warnings.extend(unmarked);
         match (client.is_studio(), self.json) {
             (true, json) => print_for_studio(&status, &client, json),
             (false, true) => print_json(&status),
             (false, false) => print_status(&status, &client),
         }?;
         let is_well = if self.wait.is_some() { status.ready } else { status.can_serve };
-        Ok(if is_well && !has_lost_changes { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+        Ok(if is_well && !status.has_lost_changes { ExitCode::SUCCESS } else { ExitCode::FAILURE })
     }
 
-    /// The status, and whether the folder's copy of the history has changes that the fleet lacks.
-    fn ask(&self, client: &mut admin::Client) -> (admin::Status, bool) {
+    /// What the edges say, with what the folder shows.
+    fn ask(&self, client: &mut admin::Client, unmarked: &[String]) -> admin::Status {
         let mut status = self.reports(client);
         client.follow(&status);
         let (asked, mut copied) = (Instant::now(), Ok(()));
-        if status.edges.iter().flat_map(|edge| &edge.report).any(|report| report.fleet.current) {
+        if status.has_majority() {
             copied =
                 client.copy_history_within(HISTORY_WAIT).map(|()| self.fleet.save_edges(client));
         }
         if asked.elapsed() > FRESH {
             status = self.reports(client);
         }
-        let has_lost_changes = matches!(copied, Err(admin::Error::LostHistory(_)));
-        status.ready &= copied.is_ok();
-        let lead = if has_lost_changes { "" } else { "can't look for lost changes: " };
-        status.warnings.extend(copied.err().map(|error| format!("{lead}{error}")));
-        (status, has_lost_changes)
+        status.add_findings(copied.err().as_ref(), unmarked);
+        status
     }
 
     fn reports(&self, client: &admin::Client) -> admin::Status {
@@ -104,7 +98,7 @@ fn print_status(status: &admin::Status, client: &admin::Client) -> Result<()> {
     match status.key_epoch.filter(|_| status.can_serve) {
         Some(epoch) => say!("The fleet can serve, in key epoch {epoch}")?,
         None => say!(
-            "The fleet can't serve: that takes a majority of its voters, an edge that serves, and to start, its archive"
+            "The fleet can't serve: that takes a majority of its voters, an edge that serves, a key for tokens, and to start, its archive"
         )?,
     }
     let channels = counted(*channels, "channel");

@@ -63,7 +63,12 @@ pub(super) fn heard(fleet: &FleetDir, reports: &[&Report]) -> Heard {
         revoked.merge(&heard);
     }
     let named = reports.iter().flat_map(|it| it.edge.admins.iter().chain(&it.edge.certificate));
-    Heard { revoked, certificates: named.cloned().collect(), time: None }
+    Heard {
+        revoked,
+        certificates: named.cloned().collect(),
+        time: None,
+        is_answered: !reports.is_empty(),
+    }
 }
 
 /// Keeps the revocations that edges know of, and returns what the operator should hear.

@@ -121,7 +121,7 @@ impl Client {
 
     /// Whether an edge is in touch with a majority just now.
     pub fn has_majority(&self) -> bool {
-        self.brief_status().roster.is_current
+        self.brief_status().has_majority()
     }
 
     fn brief_status(&self) -> Status {
@@ -153,10 +153,7 @@ impl Client {
 
     /// The same, unless no majority answers within `wait`.
     pub fn copy_history_within(&self, wait: Duration) -> Result<(), Error> {
-        match self.fleet.has_archive_key() {
-            true => self.runtime.block_on(history::update_copy(&self.fleet, wait)),
-            false => Ok(()),
-        }
+        self.runtime.block_on(history::compare(&self.fleet, wait, true))
     }
 
     /// The folder's copy of the history.

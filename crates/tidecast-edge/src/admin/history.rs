@@ -9,22 +9,51 @@ use tidecast_fleet::{
     Archive, ArchiveError, ArchiveId, Chain, Edge, Genesis, LocalCopy, Members, Place,
     with_deadlines,
 };
-use tidecast_trust::{ArchiveAddress, ArchiveKey, Credentials, EdgeConfig, FleetDir};
+use tidecast_trust::{ArchiveAddress, ArchiveKey, Credentials, EdgeConfig, FleetDir, Heard};
 use tokio::runtime::Builder;
+use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::Error;
 use super::link::{RETRY, ask_fleet};
 use super::protocol::{Entries, Head, OwnCopy, Request};
 
+/// How long a fleet that has just had a majority may take to name the end of its history.
+pub const HISTORY_WAIT: Duration = Duration::from_secs(5);
 /// How much later than another an edge may learn that an entry is confirmed.
 const CONFIRMATION_LAG: Duration = Duration::from_millis(500);
 
 /// Checks, as this edge, every entry of its archive and that it can write there. Returns how many it has.
 pub fn check_archive_of(config: &EdgeConfig) -> Result<u64, Error> {
     let store = tidecast_archive::for_edge(&config.archive, Credentials::open(config)?.into())?;
+    on_own_runtime(check(with_deadlines(store), &config.archive_key()?))
+}
+
+/// Has a folder that no edge has answered hear of revocations from the archive. Without them, it could
+/// issue a certificate that is revoked from the start.
+pub fn hear_archive(fleet: &mut FleetDir) -> Result<(), Error> {
+    if fleet.has_heard() {
+        return Ok(());
+    }
+    let (store, key) = (open(fleet.archive()?, fleet)?, fleet.archive_key()?);
+    let (archive, mut chain) = (Archive::new(store.clone(), &key), Chain::new(&key));
+    let moves = on_own_runtime(async {
+        archive.catch_up(&mut chain).await.map_err(unusable(&*store))?;
+        archive.moves().await.map_err(unusable(&*store))
+    })?;
+    if chain.head().slot == 0 || !moves.is_empty() {
+        return Err(Error::Refused(format!("the fleet's history is no longer in {store}")));
+    }
+    let mut heard = Heard { is_answered: true, ..Heard::default() };
+    let lists = chain.state().revoked_certificates.iter();
+    lists.filter_map(|it| fleet.parse_revocations(it)).for_each(|it| _ = heard.revoked.merge(&it));
+    fleet.hear(heard);
+    Ok(())
+}
+
+fn on_own_runtime<T>(work: impl Future<Output = Result<T, Error>>) -> Result<T, Error> {
     let runtime = Builder::new_current_thread().enable_all().build().map_err(Error::Start)?;
-    let outcome = runtime.block_on(check(with_deadlines(store), &config.archive_key()?));
+    let outcome = runtime.block_on(work);
     // A mount that hangs keeps its thread.
     runtime.shutdown_background();
     outcome
@@ -93,19 +122,27 @@ pub(super) async fn begin(
 }
 
 /// Compares the folder's copy with the fleet's history, and adds the confirmed entries that it lacks
-/// if it can be written. A majority has `wait` to name the end of that history.
+/// if it `may_write` and can. A majority has `wait` to name the end of that history.
 ///
 /// The copy is locked only while it is read or written, so a command that waits holds up no other.
-pub(super) async fn update_copy(fleet: &FleetDir, wait: Duration) -> Result<(), Error> {
-    let key = fleet.archive_key()?;
-    let mut chain = LocalCopy::chain_in(fleet.path(), &key)?;
+pub(super) async fn compare(
+    fleet: &FleetDir,
+    wait: Duration,
+    may_write: bool,
+) -> Result<(), Error> {
+    if !fleet.has_archive_key() {
+        return Ok(());
+    }
+    let (path, key) = (fleet.path().to_owned(), fleet.archive_key()?);
+    let read = spawn_blocking(move || LocalCopy::chain_in(&path, &key)).await;
+    let mut chain = read.map_err(|cause| Error::Start(cause.into()))??;
     let late = |_| Error::NoQuorum { waited: wait, cause: "no edge answered for it".into() };
     let head = timeout(wait, ask_fleet(fleet, &Request::Head {})).await.map_err(late)?;
     let (known, Head { place, .. }) = (chain.head(), head?);
     if place.slot <= known.slot {
         return if place == known { Ok(()) } else { Err(Error::LostHistory(known.slot)) };
     }
-    let can_keep = fleet.can_keep_history();
+    let can_keep = may_write && fleet.can_keep_history();
     // Each entry vouches for all before it.
     let wanted = if can_keep { place.slot } else { known.slot + 1 };
     let patience = Instant::now() + CONFIRMATION_LAG;
@@ -128,7 +165,7 @@ pub(super) async fn update_copy(fleet: &FleetDir, wait: Duration) -> Result<(), 
     }
     if can_keep {
         let mut copy = LocalCopy::open(fleet.path())?;
-        let kept = copy.chain(&key)?.head();
+        let kept = copy.chain(&fleet.archive_key()?)?.head();
         if chain.contains(kept) {
             copy.save(&chain, kept.slot)?;
         }

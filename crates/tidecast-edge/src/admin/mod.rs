@@ -22,7 +22,7 @@ use std::time::Duration;
 
 pub use client::{BATCH, Client};
 pub use disk_faults::watch_disk;
-pub use history::check_archive_of;
+pub use history::{HISTORY_WAIT, check_archive_of, hear_archive};
 pub use maintenance::Step;
 pub(crate) use protocol::WORST_LINKS;
 pub use protocol::{BuildIndex, PublishOptions, TimeOfDay};
@@ -74,6 +74,11 @@ pub enum Error {
         "it is not yet confirmed, and grants nothing until the archive takes it. See `tidecast status`, and then run this again to finish"
     )]
     Waiting,
+    /// A revocation shuts out so many edges that the rest can't confirm it.
+    #[error(
+        "it is not yet confirmed, as it leaves too few edges. This folder and those edges keep it, and the archive gets it once most edges run with good certificates"
+    )]
+    ShutsOutMajority,
     /// The archive did not answer, or is not fit to be one.
     #[error(transparent)]
     Archive(#[from] tidecast_archive::Error),
@@ -139,6 +144,6 @@ pub enum Error {
 impl Error {
     /// Whether the fleet has taken the change, and only its archive has not.
     pub fn is_unconfirmed(&self) -> bool {
-        matches!(self, Self::InForce | Self::Waiting)
+        matches!(self, Self::InForce | Self::Waiting | Self::ShutsOutMajority)
     }
 }

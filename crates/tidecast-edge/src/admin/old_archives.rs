@@ -71,6 +71,15 @@ pub(super) async fn settle(fleet: &FleetDir) -> Result<Vec<String>, Error> {
         // The folder may be read-only.
         owe(fleet, &left).ok();
     }
+    Ok(warnings(fleet, &left))
+}
+
+/// The same warnings, with no try at a mark.
+pub(super) fn unsettled(fleet: &FleetDir) -> Vec<String> {
+    owed(fleet).map_or_else(|error| vec![error.to_string()], |marks| warnings(fleet, &marks))
+}
+
+fn warnings(fleet: &FleetDir, left: &[Mark]) -> Vec<String> {
     let warning = |Mark { place, .. }: &Mark| {
         format!(
             "{place} can't be marked as moved, so a fleet that is restored from an older backup could start from it. \
@@ -78,7 +87,7 @@ pub(super) async fn settle(fleet: &FleetDir) -> Result<Vec<String>, Error> {
             list(fleet).display()
         )
     };
-    Ok(left.iter().map(warning).collect())
+    left.iter().map(warning).collect()
 }
 
 impl Mark {

@@ -67,6 +67,8 @@ pub enum Health {
     NoQuorum,
     /// Its certificate has expired, so no console will connect to it.
     Expired,
+    /// The fleet trusts no key to sign tokens, so it refuses every console.
+    NoTokenKey,
     /// A thread that serves consoles is not running.
     Stalled,
     /// It is sending its consoles to other edges.
@@ -130,6 +132,7 @@ impl EdgeReport {
         let faults = stats.faults.causes();
         let certificate = fleet.credentials().certificate();
         let is_cut_off = !status.current || stats.admissions.any_refuses(Refusal::NoQuorum);
+        let trusts_nobody = catalogue.token_keys.as_ref().is_some_and(|keys| keys.is_empty());
         let health = match () {
             () if draining => Health::Draining,
             () if certificate.time_left(*fleet.wall_clock().end()).is_none() => Health::Expired,
@@ -139,6 +142,7 @@ impl EdgeReport {
             () if status.only_votes && status.current => Health::Voting,
             () if stats.admissions.longest_stall(tidecast_net::now()) >= STALL => Health::Stalled,
             () if is_cut_off => Health::NoQuorum,
+            () if trusts_nobody => Health::NoTokenKey,
             () if titles_lacking > 0 => Health::Filling,
             () if !faults.is_empty() => Health::Degraded,
             () => Health::Serving,
@@ -176,6 +180,11 @@ impl EdgeReport {
         Self { health: self.health, fleet, ..Self::default() }
     }
 
+    /// Whether the edge votes and has every title, so that work on the next edge can begin.
+    pub(crate) fn is_ready(&self) -> bool {
+        self.health.takes_consoles() && self.titles_lacking == 0
+    }
+
     /// Its health and every reason for it, in one line.
     pub fn condition(&self) -> String {
         let lacking = match self.titles_lacking {
@@ -203,17 +212,12 @@ impl EdgeReport {
 impl Health {
     /// Whether the edge takes any consoles that it is meant to.
     pub fn takes_consoles(self) -> bool {
-        self.is_ready() || self == Self::Filling
+        self.admits_consoles() || matches!(self, Self::Voting | Self::NoTokenKey)
     }
 
     /// Whether a console that comes to the edge is served.
     pub fn admits_consoles(self) -> bool {
-        self.takes_consoles() && self != Self::Voting
-    }
-
-    /// Whether the edge votes and has every title, so that work on the next edge can begin.
-    pub fn is_ready(self) -> bool {
-        matches!(self, Self::Serving | Self::Voting | Self::Degraded)
+        matches!(self, Self::Serving | Self::Degraded | Self::Filling)
     }
 }
 
@@ -327,6 +331,7 @@ impl fmt::Display for Health {
             Self::CatchingUp => "catching up",
             Self::NoQuorum => "no quorum",
             Self::Expired => "expired",
+            Self::NoTokenKey => "no token key",
             Self::Stalled => "stalled",
             Self::Draining => "draining",
             Self::Unknown => "unknown",

@@ -18,7 +18,9 @@ use super::link::{EDGE_WAIT, Link};
 use super::protocol::{Answer, Copies, Detail, Report, Request};
 use super::publish::is_studio;
 use super::roster::Roster;
-use super::{EdgeReport, Health, LinkStatus, RelayStatus, TitleStatus, certificates, majority};
+use super::{
+    EdgeReport, Error, Health, LinkStatus, RelayStatus, TitleStatus, certificates, majority,
+};
 use crate::StatsSnapshot;
 
 /// How much longer than a majority the other edges may take to shake hands.
@@ -35,6 +37,8 @@ pub struct Status {
     pub archive_fault: Option<String>,
     /// Entries of its history that are not yet confirmed.
     pub unconfirmed: u64,
+    /// Whether it lacks changes that the folder's copy of the history has, if that was [compared](Self::add_findings).
+    pub has_lost_changes: bool,
     /// Whether it can serve, and waits for nothing.
     pub ready: bool,
     /// The edges that are catching up or filling, those that it can't do without, the titles with too
@@ -91,6 +95,20 @@ pub struct EdgeStatus {
 }
 
 impl Status {
+    /// Adds what only the folder shows: how its history compares, and the old archives that lack a mark.
+    pub fn add_findings(&mut self, comparison: Option<&Error>, unmarked: &[String]) {
+        self.has_lost_changes = matches!(comparison, Some(Error::LostHistory(_)));
+        self.ready &= comparison.is_none();
+        let lead = if self.has_lost_changes { "" } else { "can't look for lost changes: " };
+        self.warnings.extend(comparison.map(|error| format!("{lead}{error}")));
+        self.warnings.extend_from_slice(unmarked);
+    }
+
+    /// Whether an edge is in touch with a majority, which alone can name the end of the history.
+    pub fn has_majority(&self) -> bool {
+        self.roster.is_current
+    }
+
     /// Whether an edge takes consoles and its vote counts.
     pub(super) fn is_dependable(&self, edge: EdgeId) -> bool {
         self.report(edge).is_some_and(|report| {
@@ -183,7 +201,11 @@ impl Status {
                 false => Some(format!("{needed} good copies of {name:?}, which has {copies}")),
             }
         });
-        let edges = self.split().into_iter().chain(edges);
+        let mut reports = self.edges.iter().flat_map(|edge| &edge.report);
+        let key = reports.any(|it| it.health == Health::NoTokenKey).then(|| {
+            "the operator to add a token key, as it trusts none: see `tidecast token-key`".into()
+        });
+        let edges = self.split().into_iter().chain(key).chain(edges);
         let spare = self.lack_of_spare().filter(|_| edges.clone().next().is_none());
         edges.chain(spare).chain(titles).collect()
     }
@@ -410,6 +432,7 @@ fn summarise(edges: Vec<EdgeStatus>, titles: Vec<TitleStatus>) -> Status {
         can_serve,
         archive_fault,
         unconfirmed: best.map_or(0, |view| view.applied.saturating_sub(view.confirmed)),
+        has_lost_changes: false,
         ready: false,
         waiting_for: Vec::new(),
         warnings: Vec::new(),

@@ -13,10 +13,12 @@ use super::protocol::{Answer, Copies, Detail, Failure, Report, Request};
 use super::publish::is_studio;
 use super::roster::Roster;
 use super::status::{answering, assemble};
-use super::{Status, TitleStatus};
+use super::{Error, HISTORY_WAIT, Status, TitleStatus, history, old_archives};
 
 /// How long a look waits for answers. One that takes longer goes into a later look.
 const PATIENCE: Duration = Duration::from_millis(500);
+/// Each comparison of the histories reads the folder's whole copy.
+const COMPARE_EVERY: Duration = Duration::from_secs(10);
 
 /// Asks the edges again and again, and changes nothing on them.
 #[derive(Debug, Default)]
@@ -28,6 +30,7 @@ pub struct Watcher {
     absent: Copies,
     asking_others: Option<JoinHandle<Copies>>,
     sent_bps: BTreeMap<EdgeId, u64>,
+    comparison: Comparison,
 }
 
 /// The fleet at one moment.
@@ -52,6 +55,14 @@ struct Poll {
     asked: BTreeMap<EdgeId, JoinHandle<(Answer<Report>, Instant)>>,
     answers: BTreeMap<EdgeId, Answer<Report>>,
     came: BTreeMap<EdgeId, Instant>,
+}
+
+/// Of the folder's copy of the history with the fleet's.
+#[derive(Debug, Default)]
+struct Comparison {
+    running: Option<JoinHandle<Result<(), Error>>>,
+    began: Option<Instant>,
+    failure: Option<Error>,
 }
 
 impl Watcher {
@@ -90,6 +101,8 @@ impl Watcher {
             self.absent.keep_later(Copies::of_own(edge, earlier.titles));
         }
         let mut status = assemble(fleet, &self.reports.answers, true);
+        self.comparison.keep_up(fleet, &status).await;
+        status.add_findings(self.comparison.failure.as_ref(), &old_archives::unsettled(fleet));
         let rates = self.reports.answers.keys().filter_map(|edge| self.sent_bps.get(edge));
         let titles = std::mem::take(&mut status.titles);
         if status.roster.is_current || !self.roster.is_current {
@@ -97,6 +110,23 @@ impl Watcher {
         }
         let sent_bps = (!is_studio).then(|| rates.sum());
         Look { is_studio, sent_bps, status: Some(status), ..self.reports.look(titles) }
+    }
+}
+
+impl Comparison {
+    async fn keep_up(&mut self, fleet: &FleetDir, status: &Status) {
+        let is_due = self.began.is_none_or(|at| at.elapsed() >= COMPARE_EVERY);
+        if is_due && self.running.is_none() && status.has_majority() {
+            let fleet = fleet.clone();
+            let compare = async move { history::compare(&fleet, HISTORY_WAIT, false).await };
+            (self.running, self.began) = (Some(tokio::spawn(compare)), Some(Instant::now()));
+        }
+        if let Some((task, began)) = self.running.as_mut().zip(self.began)
+            && let Ok(outcome) = timeout_at(began + PATIENCE, task).await
+        {
+            self.failure = outcome.unwrap_or_else(|panic| Err(Error::Start(panic.into()))).err();
+            self.running = None;
+        }
     }
 }
 

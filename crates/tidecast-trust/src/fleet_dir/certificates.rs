@@ -25,6 +25,8 @@ pub(super) const FILES: [&str; 3] =
 /// What the running fleet has said. It holds for one [`FleetDir`], whether or not the folder has it.
 #[derive(Clone, Debug, Default)]
 pub struct Heard {
+    /// Whether an edge or the archive has answered at all.
+    pub is_answered: bool,
     /// The revocations that edges know of.
     pub revoked: Revocations,
     /// The certificates that they show, or have been shown.
@@ -47,6 +49,11 @@ impl FleetDir {
     /// Takes in what the fleet has said. It writes nothing, so the folder may be read-only.
     pub fn hear(&mut self, heard: Heard) {
         self.heard = heard;
+    }
+
+    /// Whether it has been told which certificates the fleet has revoked.
+    pub fn has_heard(&self) -> bool {
+        self.heard.is_answered
     }
 
     /// The serial number that revokes every certificate which a holder has been given so far, from

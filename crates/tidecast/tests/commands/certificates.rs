@@ -332,6 +332,30 @@ fn an_old_copy_of_the_folder_revokes_a_holders_unknown_certificate_and_no_later_
     work.run("revocations --fleet ana");
 }
 
+#[test]
+fn an_old_copy_that_no_edge_answers_issues_a_good_certificate_or_none() {
+    let (work, mut up) = Workdir::with_fleet();
+    work.run("certificate issue-admin --fleet fleet ana --dir stolen");
+    copy_folder(&work, "safe");
+    work.run("certificate revoke --fleet fleet admin-ana");
+    assert!(up.stop(Signal::INT).success());
+    let issue = "certificate issue-admin --fleet safe ana --dir ana";
+    work.run(issue);
+    fs::rename(work.path("fleet.archive"), work.path("away")).unwrap();
+    work.refuse(issue, "nothing was issued");
+    fs::rename(work.path("away"), work.path("fleet.archive")).unwrap();
+    let _up = work.start_fleet();
+    work.run("revocations --fleet ana");
+    work.refuse("revocations --fleet stolen", "is revoked");
+}
+
+#[test]
+fn a_revocation_that_leaves_no_majority_is_not_confirmed() {
+    let (work, _up) = Workdir::with_fleet();
+    let mut revoke = work.start("certificate revoke --fleet fleet edge-1 edge-2 --force");
+    assert_eq!(revoke.end().code(), Some(3), "{}", revoke.printed());
+}
+
 /// Copies the fleet's folder without its edges, which are running.
 fn copy_folder(work: &Workdir, to: &str) {
     fs::create_dir(work.path(to)).unwrap();

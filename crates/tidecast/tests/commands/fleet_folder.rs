@@ -7,7 +7,8 @@ use tidecast_testing::in_private_network;
 
 use crate::edges::{add_edge, fleet_on_loopback};
 use crate::harness::{Workdir, wait_for};
-use crate::rollbacks::{kill_edges, put_back, start_edge};
+use crate::rollbacks::{kill_edges, own_key, put_back, start_edge};
+use crate::watching::{figures, page_of};
 
 #[test]
 fn every_change_and_a_read_only_status_fail_on_a_fleet_that_has_lost_a_removal() {
@@ -31,6 +32,11 @@ fn every_change_and_a_read_only_status_fail_on_a_fleet_that_has_lost_a_removal()
     wait_for("the loss to show", || {
         let arguments = ["-rm", "sh", "-c", script, env!("CARGO_BIN_EXE_tidecast")];
         work.tool("unshare", &arguments).contains("has lost changes")
+    });
+    let mut watch = work.start("watch --fleet fleet --listen 127.0.0.1:0");
+    let page = page_of(&mut watch, "fleet at ");
+    wait_for("the page to show it", || {
+        figures(&work, &page)["concerns"].to_string().contains("has lost changes")
     });
     assert_eq!(witness(), before);
 }
@@ -106,6 +112,33 @@ fn a_studio_is_told_of_a_lost_title_and_of_an_outage() {
         assert!(!status.end().success());
         status.printed().contains("to be published again")
     });
+}
+
+#[test]
+fn a_fleet_that_is_left_with_no_token_key_cannot_serve_until_it_gets_one() {
+    let (work, up) = Workdir::with_fleet();
+    let old = own_key(&work);
+    kill_edges(&up);
+    let parts = ["fleet.archive", "fleet/history", "fleet/edge-0", "fleet/edge-1"];
+    (0..).zip(parts).for_each(|(it, part)| put_back(&work, part, &format!("backup-{it}")));
+    let can_serve = || work.start("status --fleet fleet").end().success();
+    let edges = [0, 2].map(|edge| start_edge(&work, edge));
+    wait_for("the fleet", can_serve);
+    work.run("token-key rotate --fleet fleet");
+    work.run(&format!("token-key remove --fleet fleet {old}"));
+    drop(edges);
+    (0..).zip(parts).for_each(|(it, part)| put_back(&work, &format!("backup-{it}"), part));
+    let _restored = [0, 1].map(|edge| start_edge(&work, edge));
+    wait_for("the restored fleet", can_serve);
+
+    // It brings back the removal, but not the new key.
+    let _returned = start_edge(&work, 2);
+    wait_for("status to tell", || {
+        let mut status = work.start("status --fleet fleet");
+        !status.end().success() && status.printed().contains("to add a token key")
+    });
+    work.run("token-key rotate --fleet fleet");
+    wait_for("the fleet to serve again", can_serve);
 }
 
 #[test]

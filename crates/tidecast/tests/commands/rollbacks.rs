@@ -44,7 +44,7 @@ pub fn put_back(work: &Workdir, copy: &str, place: &str) {
     work.tool("cp", &["-a", copy, place]);
 }
 
-fn own_key(work: &Workdir) -> String {
+pub fn own_key(work: &Workdir) -> String {
     let keys = work.run("token-key list --fleet fleet");
     keys.lines().find(|line| line.contains("(token.key)")).unwrap()[..16].into()
 }

@@ -67,7 +67,8 @@ fn check_knows_this_hosts_interfaces_and_a_token_issuers_folder() {
 fn a_new_edge_serves_metrics_as_the_others_do() {
     let work = Workdir::new();
     work.run("init --dir fleet --backbone 1Gbit --metrics-listen 0.0.0.0:9500 127.0.0.2");
-    work.run("replace-edge --fleet fleet 0 127.0.0.2 --force");
+    // No other edge can confirm that the old certificate is revoked.
+    assert_eq!(work.start("replace-edge --fleet fleet 0 127.0.0.2 --force").end().code(), Some(3));
     let config = fs::read_to_string(work.path("fleet/edge-0/edge.toml")).unwrap();
     assert!(config.contains("metrics_listen = \"0.0.0.0:9500\""), "{config}");
 }

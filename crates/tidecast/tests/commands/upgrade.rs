@@ -135,6 +135,11 @@ fn logs_with_changes_that_the_archive_lacks_are_refused_by_migrate_and_by_their_
         work.refuse(&again, "migrated from other logs");
         work.tool("sed", &["-i", "s/^end = .*/end = [1, 1]/", "fleet/edge-0/migrated.toml"]);
         work.refuse("edge --config fleet/edge-0/edge.toml", "from after the fleet was migrated");
+        // As if it was written after the copies were taken, and before `migrate` ran.
+        work.tool("touch", &["-d", "-1 hour", &logs[0]]);
+        let mut edge = work.start("edge --config fleet/edge-0/edge.toml");
+        edge.wait_to_print("after its logs were copied");
+        assert!(!edge.end().success());
     });
 }
 

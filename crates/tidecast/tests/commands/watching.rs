@@ -13,7 +13,7 @@ use crate::harness::{Running, Workdir, wait_for};
 
 const MARKUP: &str = "<i>patch&amp;\"";
 
-fn page_of(running: &mut Running, label: &str) -> String {
+pub fn page_of(running: &mut Running, label: &str) -> String {
     running.wait_to_print(label);
     running.printed().split_once(label).unwrap().1.split_whitespace().next().unwrap().into()
 }
@@ -22,7 +22,7 @@ fn curl(work: &Workdir, arguments: &[&str]) -> String {
     work.tool("curl", &[&["-sS", "--noproxy", "*"], arguments].concat())
 }
 
-fn figures(work: &Workdir, page: &str) -> Value {
+pub fn figures(work: &Workdir, page: &str) -> Value {
     serde_json::from_str(&curl(work, &[&format!("{page}figures.json")])).unwrap()
 }
 
