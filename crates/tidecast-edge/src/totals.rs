@@ -40,6 +40,9 @@ pub(crate) struct Totals {
     /// Set in place of all that by an edge with a new disk, which asks for the copy of its own.
     #[serde(default)]
     pub is_question: bool,
+    /// Whether it asks instead for the copies of the edges that are down or have left.
+    #[serde(default)]
+    pub is_of_absent: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -134,7 +137,7 @@ impl Totals {
             delivered_bytes,
             titles,
             links,
-            is_question: false,
+            ..Self::default()
         })
     }
 }
@@ -182,6 +185,16 @@ async fn recall(fleet: &Fleet) -> Totals {
     let answers = join_all(fleet.status().reachable.into_iter().map(ask)).await;
     answers.into_iter().flatten().flatten().for_each(|copy| latest.keep_later(copy));
     latest
+}
+
+/// Another edge's copies of the edges that it does not reach, if it answers.
+pub(crate) async fn recall_absent(fleet: &Fleet, edge: EdgeId) -> Option<BTreeMap<EdgeId, Totals>> {
+    let question = Totals { is_question: true, is_of_absent: true, ..Totals::default() };
+    match timeout(ANSWER_WAIT, tell(fleet, edge, &question)).await.ok()? {
+        // An edge of 0.5 does not know the question.
+        Err(Error::Malformed(_)) => Some(BTreeMap::new()),
+        answer => answer.ok(),
+    }
 }
 
 fn next_after(last: EdgeId, edges: &[EdgeId]) -> Option<EdgeId> {

@@ -10,7 +10,7 @@ use crate::Stats;
 /// Two numbers of bytes, and in JSON the outcomes of downloads and the bytes and times of titles.
 const FILE_NAMES: [&str; 3] = ["traffic", "downloads", "crowds"];
 /// The most that a crash loses of them.
-const SAVE_EVERY: Duration = Duration::from_secs(1);
+pub(crate) const SAVE_EVERY: Duration = Duration::from_secs(1);
 
 /// When this machine's clock began, since 1970.
 static ORIGIN: LazyLock<Duration> = LazyLock::new(|| {
@@ -56,7 +56,7 @@ pub(crate) async fn save(data_dir: &Path, stats: &Stats) {
 }
 
 /// They are only for show, so nothing is synced, and a disk that fails or hangs is left to other checks.
-async fn replace(path: &Path, text: &str) {
+pub(crate) async fn replace(path: &Path, text: &str) {
     let replace = async {
         tokio::fs::write(path.with_extension("new"), text).await?;
         tokio::fs::rename(path.with_extension("new"), path).await

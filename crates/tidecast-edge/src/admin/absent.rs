@@ -1,5 +1,7 @@
 //! What the edges that don't answer had counted, from the copies that the others keep.
 
+use std::collections::BTreeSet;
+
 use futures_util::future::join_all;
 use tidecast_trust::FleetDir;
 use tidecast_wire::ids::EdgeId;
@@ -10,9 +12,13 @@ use super::report::TitleStatus;
 use crate::totals::{TitleTotals, Totals};
 
 impl Copies {
-    /// Those of the fleet's edges that are not `answering`.
-    pub(super) async fn of_absent(fleet: FleetDir, answering: Vec<EdgeId>) -> Self {
-        let all = fleet.edges().iter().map(|edge| edge.id);
+    /// Those of the fleet's edges that are not `answering`, and of those that it has `removed`.
+    pub(super) async fn of_absent(
+        fleet: FleetDir,
+        answering: Vec<EdgeId>,
+        removed: BTreeSet<EdgeId>,
+    ) -> Self {
+        let all = fleet.edges().iter().map(|edge| edge.id).chain(removed);
         let edges = Vec::from_iter(all.filter(|edge| !answering.contains(edge)));
         let mut latest = Self::default();
         if !edges.is_empty() {

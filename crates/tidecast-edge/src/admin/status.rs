@@ -302,7 +302,9 @@ pub(super) async fn gather(fleet: &FleetDir, links: bool, detail: Detail) -> Sta
             break;
         }
     }
-    let absent = Copies::of_absent(fleet.clone(), answering(&replies)).await;
+    let absent =
+        Copies::of_absent(fleet.clone(), answering(&replies), roster(&replies).members.removed)
+            .await;
     let mut status = assemble(&fleet, &replies, links);
     status.add_totals_of(&absent);
     absent.add_to(&mut status.titles);

@@ -84,7 +84,8 @@ impl Watcher {
         }
         let present = answering(&self.reports.answers);
         self.absent.edges.retain(|edge, _| !present.contains(edge));
-        let ask = || tokio::spawn(Copies::of_absent(fleet.clone(), present));
+        let removed = self.roster.members.removed.clone();
+        let ask = || tokio::spawn(Copies::of_absent(fleet.clone(), present, removed));
         self.asking_others.get_or_insert_with(ask);
     }
 

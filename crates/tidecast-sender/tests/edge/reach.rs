@@ -6,8 +6,11 @@ use std::time::Duration;
 use tidecast_sender::faults::Fault;
 use tidecast_wire::frame::{Ack, Frame};
 use tidecast_wire::message::{Measurements, Message, Request};
+use tidecast_wire::network_map::{Description, Link, NetworkMap};
 
 use crate::fleet::Fleet;
+use crate::test_shard::console_address;
+use crate::{Edge, LINE_BPS, room_for};
 
 /// A fleet whose first edge has so many members of its one channel, and that channel's sender.
 fn fleet(edges: u16, consoles: usize) -> (Fleet, usize) {
@@ -32,22 +35,25 @@ fn run(
 ) -> Vec<usize> {
     let round = |_| {
         let sender = *fleet.senders()[0].last().unwrap();
-        let shard = &mut fleet.shards[0];
         for console in consoles.clone() {
-            let silent = !hears(console, sender);
-            let report =
-                Measurements { missing_blocks: 1, layers: 3, silent, ..Default::default() };
-            shard.say(console, Request::Report(report));
-            if !silent {
-                let channel = shard.transcript.channel.unwrap();
-                let ack = Ack { channel, delay: Duration::ZERO, ranges: vec![0..=0] };
-                shard.send(console, Message::Draft(Frame::Ack(ack)));
-            }
+            testify(fleet, 0, console, hears(console, sender));
         }
         fleet.run(2000);
         sender
     };
     (0..seconds / 2).map(round).collect()
+}
+
+fn testify(fleet: &mut Fleet, edge: usize, console: usize, hears: bool) {
+    let shard = &mut fleet.shards[edge];
+    let report =
+        Measurements { missing_blocks: 1, layers: 3, silent: !hears, ..Default::default() };
+    shard.say(console, Request::Report(report));
+    if hears {
+        let channel = shard.transcript.channel.unwrap();
+        let ack = Ack { channel, delay: Duration::ZERO, ranges: vec![0..=0] };
+        shard.send(console, Message::Draft(Frame::Ack(ack)));
+    }
 }
 
 fn faulty(fleet: &Fleet) -> Vec<usize> {
@@ -81,4 +87,44 @@ fn a_channel_that_nobody_can_hear_tries_each_edge_once_and_blames_none() {
     assert_eq!(senders, [0, 1, 2]);
     run(&mut fleet, 0..5, 10, |_, _| true);
     assert_eq!(faulty(&fleet), [0; 0]);
+}
+
+/// Whether a sender is blamed if 30 consoles below one link miss it, and are spread over so many edges.
+fn is_blamed_for_a_link(edges: usize) -> bool {
+    const ELSEWHERE: usize = 32;
+    let mut fleet = Fleet::of((0..3).map(|me| Edge::numbered(me, 3, 1, room_for(64))), 0);
+    let link = |name: &str, parent, prefixes| Link {
+        name: name.parse().unwrap(),
+        parent,
+        rate_bps: 200 * LINE_BPS,
+        prefixes,
+        multicast: true,
+        lower_effort: false,
+    };
+    let north = format!("{}/27", console_address(0).ip()).parse().unwrap();
+    let links = vec![link("backbone", None, vec![]), link("north", Some(0), vec![north])];
+    let (slowest_line_bps, fastest_line_bps) = (LINE_BPS, 16 * LINE_BPS);
+    let map =
+        NetworkMap::try_from(Description { slowest_line_bps, fastest_line_bps, links }).unwrap();
+    (0..3).for_each(|edge| fleet.edge(edge).catalogue.network = Some(map.clone().into()));
+    fleet.run(1000);
+    let consoles = || (0..30).chain([ELSEWHERE]);
+    for console in consoles() {
+        let shard = &mut fleet.shards[console % edges];
+        shard.enrol(console);
+        shard.report(console, 3);
+        shard.confirms_keys = true;
+    }
+    for _ in 0..30 {
+        fleet.run(2000);
+        consoles().for_each(|it| testify(&mut fleet, it % edges, it, it == ELSEWHERE));
+    }
+    faulty(&fleet) == fleet.senders()[0]
+}
+
+#[test]
+#[should_panic(expected = "no edge reads as faulty")]
+fn a_links_only_sender_is_blamed_whichever_edges_its_consoles_are_on() {
+    assert!(is_blamed_for_a_link(1));
+    assert!(is_blamed_for_a_link(3), "no edge reads as faulty");
 }

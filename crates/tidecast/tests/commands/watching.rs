@@ -10,6 +10,7 @@ use tidecast_trust::FleetDir;
 use tidecast_trust::units::Size;
 
 use crate::harness::{Running, Workdir, wait_for};
+use crate::rollbacks::{kill_edges, start_edge};
 
 const MARKUP: &str = "<i>patch&amp;\"";
 
@@ -212,7 +213,38 @@ fn an_edges_counts_outlast_its_death_and_its_disk() {
     kill_process(edge, Signal::KILL).unwrap();
     wait_for("the edge to end", || up.printed().contains("edge-0/edge.log) ended"));
     std::fs::remove_dir_all(work.path("fleet/edge-0/data")).unwrap();
-    let _edge = crate::rollbacks::start_edge(&work, 0);
+    let _edge = start_edge(&work, 0);
     work.wait_until_serving(0);
     wait_for("its counts to come back", counts_both);
+}
+
+#[test]
+fn a_removed_edges_counts_outlast_a_power_cut_and_reach_a_new_disk() {
+    let (work, up) = Workdir::with_fleet();
+    work.publish("patch", 1000);
+    work.run("status --fleet fleet --wait 60s");
+    fs::write(work.path("token"), work.run("token --fleet fleet den")).unwrap();
+    work.run(&format!("get --profile {} --token-file token patch -o copy", work.profile_for(2)));
+    let is_counted = || work.status()["titles"][0]["completed"] == 1;
+    let is_saved_on = |edge| {
+        let saved = fs::read_to_string(work.path(&format!("fleet/edge-{edge}/data/absent-edges")));
+        saved.is_ok_and(|text| text.contains(r#""completed":1"#))
+    };
+    let leaving = up.children()[3];
+    wait_for("the others to have its counts", || {
+        for signal in [Signal::CONT, Signal::STOP] {
+            kill_process(leaving, signal).unwrap();
+            std::thread::sleep(std::time::Duration::from_secs(2));
+        }
+        is_counted()
+    });
+    work.run("remove-edge --fleet fleet 2 --force");
+    wait_for("the count to outlast the removal", is_counted);
+    wait_for("it to be saved", || is_saved_on(0) || is_saved_on(1));
+    kill_edges(&up);
+    let (keeper, other) = if is_saved_on(0) { (0, 1) } else { (1, 0) };
+    fs::remove_dir_all(work.path(&format!("fleet/edge-{other}/data"))).unwrap();
+    let _edges = [keeper, other].map(|edge| start_edge(&work, edge));
+    wait_for("the new disk to get it", || is_saved_on(other));
+    wait_for("the count to outlast the power cut", is_counted);
 }

@@ -1,23 +1,75 @@
 //! The copies that this edge keeps of the others' totals.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::PathBuf;
+use std::sync::Arc;
 
 use quinn::{RecvStream, SendStream};
-use tidecast_fleet::rpc;
+use tidecast_fleet::{Fleet, rpc};
 use tidecast_trust::{Certificate, Role};
 use tidecast_wire::ids::EdgeId;
 use tokio::sync::Mutex;
 
+use super::Server;
 use crate::admin::protocol::Copies;
-use crate::totals::Totals;
+use crate::totals::{Totals, recall_absent};
+use crate::traffic::{SAVE_EVERY, replace};
+
+const FILE_NAME: &str = "absent-edges";
 
 #[derive(Default)]
 pub(super) struct Kept(Mutex<BTreeMap<EdgeId, Totals>>);
 
+impl Server {
+    /// An edge that is down or has left gives no new copies, so its last must outlast the others' restarts and disks.
+    pub(super) async fn keep_copies_of_absent(self: Arc<Self>, data_dir: PathBuf) {
+        let path = data_dir.join(FILE_NAME);
+        let mut saved = tokio::fs::read_to_string(&path).await.unwrap_or_else(|_| "{}".into());
+        self.copies.keep_later(serde_json::from_str(&saved).unwrap_or_default()).await;
+        let mut answered = BTreeSet::new();
+        loop {
+            for edge in self.fleet.status().reachable {
+                if !answered.contains(&edge)
+                    && let Some(copies) = recall_absent(&self.fleet, edge).await
+                {
+                    self.copies.keep_later(copies).await;
+                    answered.insert(edge);
+                }
+            }
+            let absent = self.copies.of_absent(&self.fleet).await;
+            let text = serde_json::to_string(&absent).expect("its keys are names and numbers");
+            if text != saved {
+                replace(&path, &text).await;
+                saved = text;
+            }
+            tokio::time::sleep(SAVE_EVERY).await;
+        }
+    }
+}
+
 impl Kept {
-    pub async fn take_in(&self, edge: EdgeId, mut send: SendStream, mut receive: RecvStream) {
+    async fn keep_later(&self, copies: BTreeMap<EdgeId, Totals>) {
+        let mut kept = self.0.lock().await;
+        copies.into_iter().for_each(|(edge, it)| kept.entry(edge).or_default().keep_later(it));
+    }
+
+    async fn of_absent(&self, fleet: &Fleet) -> BTreeMap<EdgeId, Totals> {
+        let (status, kept) = (fleet.status(), self.0.lock().await);
+        let is_absent = |edge: &EdgeId| *edge != status.edge && !status.reachable.contains(edge);
+        kept.iter().filter(|(edge, _)| is_absent(edge)).map(|(id, it)| (*id, it.clone())).collect()
+    }
+
+    pub async fn take_in(
+        &self,
+        fleet: &Fleet,
+        edge: EdgeId,
+        mut send: SendStream,
+        mut receive: RecvStream,
+    ) {
         let Ok(news) = rpc::receive::<Totals>(&mut receive).await else { return };
-        if news.is_question {
+        if news.is_of_absent {
+            let _others_are_asked_too = rpc::send(&mut send, &self.of_absent(fleet).await).await;
+        } else if news.is_question {
             let copy = self.0.lock().await.get(&edge).cloned().unwrap_or_default();
             let _others_are_asked_too = rpc::send(&mut send, &copy).await;
         } else {

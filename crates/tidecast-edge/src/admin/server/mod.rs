@@ -75,6 +75,7 @@ pub async fn serve(
     let mut tasks = JoinSet::new();
     tasks.spawn(server.clone().seed_log());
     tasks.spawn(server.clone().keep_indexes());
+    tasks.spawn(server.clone().keep_copies_of_absent(config.data_dir));
     tasks.spawn(crate::totals::share(server.fleet.clone(), server.stats.clone()));
     while let Some((caller, service, send, receive)) = streams.recv().await {
         while tasks.try_join_next().is_some() {}
@@ -129,7 +130,8 @@ impl Server {
                 }
             }
             (Some(Role::Edge(edge)), Service::Totals) => {
-                _ = timeout(REQUEST_WAIT, self.copies.take_in(edge, send, receive)).await
+                _ = timeout(REQUEST_WAIT, self.copies.take_in(&self.fleet, edge, send, receive))
+                    .await
             }
             _ => tracing::warn!(
                 caller.holder,
