@@ -6,7 +6,7 @@
 
 **Fix.** The watchdog is lent the socket and told the group before the kernel joins it.
 
-**Test.** `the_watchdog_knows_each_group_by_the_time_that_it_is_joined`, which fails without the fix.
+**Test.** `the_watchdog_knows_each_group_by_the_time_that_it_is_joined`, which fails without the fix. Under the same load, the test on real processes now passes 250 runs of 250.
 
 **Cost.** One more message to the watchdog for each join.
 
