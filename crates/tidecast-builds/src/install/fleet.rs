@@ -87,6 +87,16 @@ impl Fleet<'_> {
         }
     }
 
+    /// Does nothing for a while, unless the install is cancelled.
+    pub fn rest(&mut self) -> Result<()> {
+        let began = Instant::now();
+        while began.elapsed() < UNKNOWN_GRACE {
+            self.report(Stage::Downloading, 0, 0)?;
+            thread::sleep(POLL);
+        }
+        Ok(())
+    }
+
     fn download(&self, name: Name, multicast: bool) -> Download {
         let (profile, token) = (self.options.profile.clone(), self.options.token.clone());
         let download = Download::new(Options { profile, token, name, multicast })

@@ -140,9 +140,11 @@ impl Install {
             };
             (fleet.folder, fleet.full) = (folder.path().into(), Some(index.full.clone()));
             fleet.outwaits_expiry = true;
-            // If the branch has not left the build after all, it is another token that is needed.
-            fleet.follows_branch = fleet.options.name.whole() != index.full.owner.as_str()
-                && left != Some(index.build);
+            fleet.follows_branch = fleet.options.name.whole() != index.full.owner.as_str();
+            // Edges may disagree about a branch for a moment, and a crowd must not spin meanwhile.
+            if left == Some(index.build) {
+                fleet.rest()?;
+            }
             match work(folder, &mut fleet, &index) {
                 Err(error) if fleet.follows_branch && fleet::has_moved(&error) => fleet.stop(),
                 outcome => break (index, outcome?),

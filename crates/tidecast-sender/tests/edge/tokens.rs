@@ -112,6 +112,19 @@ fn a_token_for_a_branch_gets_no_more_of_a_build_that_the_branch_has_left() {
 }
 
 #[test]
+fn a_token_for_two_branches_keeps_a_build_that_passes_from_one_to_the_other() {
+    let mut shard = TestShard::new(room_for(1));
+    let titles = Some(vec!["live".into(), "stable".into()]);
+    shard.transcript.tokens.insert("0", Claims { titles, ..claims() });
+    shard.set_live("patch");
+    shard.enrol(0);
+    shard.confirms_keys = true;
+    let (_, branch) = shard.edge.catalogue.branches.pop_first().unwrap();
+    shard.edge.catalogue.branches.insert("stable".parse().unwrap(), branch);
+    assert_eq!(shard.run_until(15_000), [(0, Told::Key(3))]);
+}
+
+#[test]
 fn another_consoles_token_renews_nothing() {
     let mut shard = member();
     let borrowed = Claims::unlimited("1".parse().unwrap());

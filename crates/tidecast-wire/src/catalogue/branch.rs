@@ -106,12 +106,15 @@ impl Catalogue {
         branches.map_or(Ok(()), |branches| self.check_covered(&branches, name, now))
     }
 
-    /// The token's branches that have a title, unless it allows that by itself.
+    /// The names in a token that are or may become branches, unless it allows a title by itself.
+    /// Those that have the title now come first.
     pub fn needed_branches(&self, claims: &Claims, name: &Name, now: u64) -> Option<Vec<Name>> {
         claims.check_title(name).err()?;
         let listed = claims.titles.iter().flatten().filter_map(|it| it.parse::<Name>().ok());
         let allowed = listed.filter(|listed| claims.check_title(listed).is_ok());
-        Some(allowed.filter(|branch| self.cover(branch, name, now).is_some()).collect())
+        let mut branches = Vec::from_iter(allowed.filter(|it| !self.titles.contains_key(it)));
+        branches.sort_by_key(|branch| self.cover(branch, name, now) != Some(Ok(())));
+        Some(branches)
     }
 
     /// Whether a token for these branches allows a title. That changes as they move.
