@@ -10,4 +10,4 @@
 
 **Cost.** One handshake for each copy, and the blocks that were on their way.
 
-**Test.** `a_title_with_no_room_can_be_read_any_number_of_times_while_one_response_stays_open`. The tester's script failed before, and passes.
+**Test.** `a_title_with_no_room_can_be_read_any_number_of_times_while_one_response_stays_open`, which was seen to fail without the fix. The tester's script passes.

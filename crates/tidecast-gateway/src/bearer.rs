@@ -1,7 +1,8 @@
-//! A token from a request's header, and which other tokens it renews.
+//! What a token says of itself, and which other tokens one from a request's header renews.
 
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
 use serde_json::Value;
+use tidecast_console::Name;
 
 #[derive(Clone)]
 pub(crate) struct Bearer {
@@ -37,11 +38,21 @@ impl Bearer {
 
 impl Claims {
     fn of(token: &str) -> Option<Self> {
-        let json = BASE64_URL_SAFE_NO_PAD.decode(token.split('.').nth(1)?).ok()?;
-        let claims: Value = serde_json::from_slice(&json).ok()?;
+        let claims = claims_of(token)?;
         let holder = blake3::hash(format!("{} {}", claims["iss"], claims.get("sub")?).as_bytes());
         Some(Self { holder, expires: claims["exp"].as_f64()? })
     }
+}
+
+/// The titles that a token says it is for.
+pub(crate) fn titles_named(token: &str) -> Vec<Name> {
+    let claims = claims_of(token).unwrap_or_default();
+    let listed = claims["titles"].as_array().into_iter().flatten();
+    listed.filter_map(|title| title.as_str()?.parse().ok()).collect()
+}
+
+fn claims_of(token: &str) -> Option<Value> {
+    serde_json::from_slice(&BASE64_URL_SAFE_NO_PAD.decode(token.split('.').nth(1)?).ok()?).ok()
 }
 
 #[cfg(test)]

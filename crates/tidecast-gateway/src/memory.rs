@@ -15,13 +15,14 @@ pub(crate) const WINDOW: u64 = 1 << 20;
 /// Clones have the same blocks.
 #[derive(Clone)]
 pub(crate) struct Memory {
-    layout: Layout,
     control: Control,
     held: Arc<Mutex<Held>>,
 }
 
 #[derive(Default)]
 struct Held {
+    /// That of its download's title. Another name of the same bytes may have other blocks.
+    block_size: u64,
     /// By offset.
     blocks: BTreeMap<u64, Vec<u8>>,
     /// By lease, the whole blocks that each response is about to send.
@@ -32,7 +33,8 @@ struct Held {
 
 impl Memory {
     pub fn new(layout: Layout, control: Control) -> Self {
-        Self { layout, control, held: Arc::default() }
+        let held = Held { block_size: layout.block_size() as u64, ..Held::default() };
+        Self { control, held: Arc::new(held.into()) }
     }
 
     pub fn proven_until(&self, offset: u64) -> u64 {
@@ -50,8 +52,8 @@ impl Memory {
 
     /// Notes what a response has yet to send, and drops the blocks that none is about to.
     pub fn narrow_to(&self, lease: u64, rest: Option<&Range<u64>>) {
-        let Held { blocks, windows, is_whole } = &mut *lock(&self.held);
-        let size = self.layout.block_size() as u64;
+        let Held { block_size, blocks, windows, is_whole } = &mut *lock(&self.held);
+        let size = *block_size;
         let window = rest.map(|&Range { start, end }| {
             start / size * size..end.min(start + WINDOW).next_multiple_of(size)
         });
@@ -84,6 +86,7 @@ impl Held {
 
 impl Sink for Memory {
     fn open(&mut self, layout: &Layout) -> Result<BlockSet, SinkError> {
+        lock(&self.held).block_size = layout.block_size() as u64;
         Ok(BlockSet::empty(layout.blocks()))
     }
 
@@ -95,5 +98,23 @@ impl Sink for Memory {
     fn finish(&mut self) -> Result<(), SinkError> {
         lock(&self.held).is_whole = true;
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidecast_console::ObjectId;
+
+    use super::*;
+
+    #[test]
+    fn it_keeps_a_wanted_block_that_is_larger_than_those_of_another_name() {
+        let [small, large] =
+            [14, 18].map(|log2| Layout::new(ObjectId([1; 32]), 1 << 24, log2).unwrap());
+        let mut memory = Memory::new(small, Control::default());
+        memory.open(&large).unwrap();
+        lock(&memory.held).blocks.insert(0, vec![0; 1 << 18]);
+        memory.narrow_to(0, Some(&(100_000..200_000)));
+        assert_eq!(memory.proven_until(100_000), 1 << 18);
     }
 }

@@ -2,6 +2,7 @@
 
 use std::collections::HashMap;
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
 use tidecast_console::{Name, Tokens};
@@ -10,7 +11,7 @@ use tidecast_wire::time::Time;
 use tidecast_wire::token::token_mark;
 
 use crate::access::{Access, Credentials, Holder};
-use crate::bearer::Bearer;
+use crate::bearer::{Bearer, titles_named};
 use crate::demand::ClientName;
 use crate::readers::Readers;
 
@@ -23,6 +24,8 @@ pub(crate) struct TitleTokens {
     /// The token for a title that has none of its own, and the last few of those, which a new title starts with.
     default: String,
     defaults: Tokens,
+    /// The last default that named each title, until that is next asked for, the latest last.
+    named: Vec<(Name, Arc<str>)>,
     by_access: HashMap<Access, Held>,
     clients: u64,
 }
@@ -46,7 +49,19 @@ pub(crate) struct Held {
 
 impl TitleTokens {
     pub fn new(default: String) -> Self {
-        Self { defaults: Tokens::new(&default), default, by_access: HashMap::new(), clients: 0 }
+        let (named, by_access) = Default::default();
+        let mut all =
+            Self { defaults: Tokens::new(&default), default, named, by_access, clients: 0 };
+        all.keep_default_for_its_titles();
+        all
+    }
+
+    /// A launcher may write any number of tokens before it asks for their titles.
+    fn keep_default_for_its_titles(&mut self) {
+        let (titles, token) = (titles_named(&self.default), Arc::from(self.default.as_str()));
+        self.named.retain(|(title, _)| !titles.contains(title));
+        self.named.extend(titles.into_iter().map(|title| (title, Arc::clone(&token))));
+        self.named.drain(..self.named.len().saturating_sub(MAX_ACCESSES));
     }
 
     /// A client's access that has been forgotten comes back with no token.
@@ -126,9 +141,12 @@ impl TitleTokens {
     /// that is a change.
     pub fn request(&mut self, now: Time, name: &Name, filed: Option<String>) -> bool {
         let token = filed.clone().unwrap_or_else(|| self.default.clone());
+        let named = self.named.extract_if(.., |(title, _)| title == name).next();
         let held = self.of(now, &Access::of_gateway(name));
         held.filed = filed;
-        held.renew(now, &token)
+        let is_change = held.renew(now, &token);
+        named.inspect(|(_, token)| held.tokens.fall_back_on(token));
+        is_change
     }
 
     /// Takes in what a title's file holds between its requests, and returns whether that is a change.
@@ -144,6 +162,7 @@ impl TitleTokens {
     pub fn renew_default(&mut self, now: Time, token: String) -> Vec<Access> {
         self.defaults.renew(&token);
         self.default = token;
+        self.keep_default_for_its_titles();
         let own = self.by_access.iter_mut().filter(|(access, _)| access.holder == Holder::Gateway);
         let renew = |(access, held): (&Access, &mut Held)| {
             held.renew(now, &self.default);

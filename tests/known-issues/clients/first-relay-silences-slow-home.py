@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
-"""Homes block UDP, and have 64 kbit/s with a queue of 0.1 s. A new console tries its relay before it knows how slow its
-line is. Its tries used to hold up the edge's answers for over 10 s. That is mended.
+"""Homes block UDP, and have 64 kbit/s with a queue of 0.1 or 1 s. A new console tries its relay before it knows how slow
+its line is. Its tries used to hold up the edge's answers for over 10 s. That is mended.
 CONTROL=1 has no relay.
 
 Usage, as root: first-relay-silences-slow-home.py TIDECAST"""
@@ -16,9 +16,9 @@ if not lib.CONTROL:
     lib.set_map()
     lib.start_relay("relay")
     lib.serves("relay")
-homes = [lib.host(f"home{n}", 200 + n) for n in range(6)]
-for home in homes:
-    lib.sh(f"tc qdisc add dev p-{home} root tbf rate 64kbit burst 4kb latency 100ms")
+homes = [lib.host(f"home{n}", 200 + n) for n in range(12)]
+for home, queue in zip(homes, ["100ms", "1s"] * 6):
+    lib.sh(f"tc qdisc add dev p-{home} root tbf rate 64kbit burst 4kb latency {queue}")
 lib.block_udp_upstream()
 gets = [lib.Get(home, "game") for home in homes]
 time.sleep(16)

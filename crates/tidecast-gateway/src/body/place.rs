@@ -66,7 +66,7 @@ impl Writer {
         match (&state.reader, &state.failure) {
             (Some(Reader::Memory(_)), _) => Ok(self.return_to_store().await),
             (_, Some(why)) if why.is_a_miss(must_be_served) && self.rest.iter().any(lacks) => {
-                self.move_to_memory(why).map(|()| true)
+                self.move_to_memory(why, *why == Problem::LateDisk).map(|()| true)
             }
             (_, None)
                 if is_starved
@@ -74,15 +74,16 @@ impl Writer {
                         || self.gateway.disk.is_late()
                         || self.lease.object().is_disk_behind()) =>
             {
-                Ok(self.move_to_memory(&Problem::LateDisk).is_ok())
+                Ok(self.move_to_memory(&Problem::LateDisk, true).is_ok())
             }
             _ => Ok(false),
         }
     }
 
-    fn move_to_memory(&mut self, why: &Problem) -> Result<(), Problem> {
+    /// It tries the store again later if the problem `may_pass`.
+    fn move_to_memory(&mut self, why: &Problem, may_pass: bool) -> Result<(), Problem> {
         self.lease = self.gateway.lease_memory((self.credentials.in_use(), self.layout), why)?;
-        self.store_retry = (*why == Problem::LateDisk).then(|| Instant::now() + STORE_RETRY);
+        self.store_retry = may_pass.then(|| Instant::now() + STORE_RETRY);
         self.reads = ReadAhead::default();
         Ok(())
     }
@@ -117,18 +118,15 @@ impl Writer {
         ready: u64,
     ) -> Result<Bytes, Problem> {
         let read = self.reads.read((&self.gateway.disk, reader), range, ready);
-        let why = match timeout(DISK_PATIENCE, read).await {
+        let (why, may_pass) = match timeout(DISK_PATIENCE, read).await {
             Ok(Ok(bytes)) => return Ok(bytes),
             Ok(Err(error)) => {
                 // Whoever needs the object next opens it again, and fetches what is damaged.
                 self.lease.object().fail(Problem::Restarting);
-                if error.kind() == ErrorKind::InvalidData {
-                    return Err(Problem::Local(format!("the store can't be read: {error}")));
-                }
-                Problem::BadStore(error.to_string())
+                (Problem::BadStore(error.to_string()), error.kind() == ErrorKind::InvalidData)
             }
-            Err(_) => Problem::LateDisk,
+            Err(_) => (Problem::LateDisk, true),
         };
-        self.move_to_memory(&why).map(|()| Bytes::new())
+        self.move_to_memory(&why, may_pass).map(|()| Bytes::new())
     }
 }

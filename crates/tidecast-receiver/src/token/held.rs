@@ -118,6 +118,14 @@ impl Tokens {
         }
     }
 
+    /// Adds a token, to be tried after the others, unless it is among them.
+    pub fn fall_back_on(&self, text: &str) {
+        let (new, mut all) = (Self::new(text).held().remove(0), self.held());
+        if all.iter().all(|held| held.mark != new.mark) {
+            all.insert(0, new);
+        }
+    }
+
     /// Puts a token that an edge has accepted for this title in the place of all the others.
     pub fn replace(&self, text: &str) {
         self.renew(text);

@@ -104,6 +104,21 @@ fn homes_get_channels_through_their_routers_repeaters_or_the_maps() {
 }
 
 #[test]
+fn neither_kind_of_repeater_leaves_its_homes_much_to_take_by_unicast() {
+    let in_map =
+        "multicast = false\n[[repeater]]\nunder = 'backbone'\ncount = 2\nrate = '400Mbit'\n";
+    let in_map = in_map.to_owned() + &events(&["at = '3s'; do = 'kill'; repeater = 0"]);
+    for homes in ["repeater = true\n", &in_map] {
+        let lab = Lab::on_cores(2, &(small_scenario(3, "8MiB", "90s") + homes));
+        lab.play();
+        assert_eq!(lab.rows_with("complete").len(), 12);
+        assert!(lab.figure("edge_unicast_share") < 0.25);
+        let is_repeated = lab.figure("repeaters.served_bytes") > 0.75 * 12.0 * f64::from(8 << 20);
+        assert_eq!(is_repeated, homes == in_map);
+    }
+}
+
+#[test]
 fn relays_serve_homes_without_multicast_through_their_faults() {
     let homes = small_scenario(3, "8MiB", "90s") + "multicast = false\n";
     let relays = "[[relay]]\nunder = 'backbone'\ncount = 3\nrate = '400Mbit'\nhead_start = '60s'\n";

@@ -82,7 +82,7 @@ fn a_rotten_block_cuts_no_response_that_does_not_need_it() {
     let partial =
         File::options().write(true).open(work.path(&format!("store/{hash}/object.partial")));
     partial.unwrap().write_all_at(b"rot", 300_000).unwrap();
-    gateway.request("patch", &["-r", "0-999999"]);
+    read_range(&gateway, "patch", 0..1_000_000);
     other.succeed();
     let [copy, title] = ["patch.copy", "patch"].map(|name| fs::read(work.path(name)).unwrap());
     assert!(copy == title[30_000_000..]);

@@ -132,3 +132,19 @@ fn a_head_earns_no_grace_though_its_title_is_fetched_to_see_whether_it_is_a_buil
     assert_eq!(status(), 200);
     wait_for("the expiry", || status() == 403);
 }
+
+#[test]
+fn a_titles_token_outlasts_any_number_that_are_written_before_it_is_asked_for() {
+    let (work, _up) = Workdir::with_fleet();
+    work.publish("title-1", 1000);
+    issue_token(&work, "den --title other");
+    let gateway = Gateway::start(&work, "");
+    for count in 1..=10 {
+        issue_token(&work, &format!("den --title title-{count}"));
+        wait_for("a renewal", || {
+            gateway.process.printed().matches("been renewed").count() >= count
+        });
+    }
+    wait_for("its token to be tried", || gateway.status("title-1") != 503);
+    gateway.fetch("title-1");
+}
