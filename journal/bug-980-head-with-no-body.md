@@ -4,8 +4,10 @@
 
 **How it showed.** A client that kept reading a stored title of 2 kB got a 200 at once, and then no byte until its connection closed. That took 17.8 s with a token that had just expired, and 10.2 s in the client that gets revoked. Two runs of five showed it.
 
-**Cause,** which was only read. The fleet's refusal comes between the head and the first chunk. `Names::allow` takes the response for one that has begun, and waits up to 30 s for another token.
+**Cause.** The fleet's refusal comes between the head and the first chunk. `Names::allow` takes the response for one that has begun, and waits up to 30 s for another token.
 
-**Fix.** It is open, and none was tried. Until its first chunk, `Writer::room` could wait only as long as the request's deadline allows.
+**Fix.** The gateway looks at the fleet's word again just before the head, and that one look covers the first chunk too. A refusal by then becomes the response's status. Cutting the response at its deadline would have kept the time, but hidden the 403.
 
-**Test.** `audit/run BINARY sdk-3` shows it by chance, so that drill can't be in CI until this is mended.
+**Cost.** None that we know of.
+
+**Test.** `a_request_whose_token_is_refused_while_it_waits_for_the_disk_gets_no_head_without_bytes`, which was seen to fail without the fix.

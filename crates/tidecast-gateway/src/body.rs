@@ -138,6 +138,8 @@ pub(crate) struct Writer {
     last_sent: Instant,
     /// Whether its head is on its way, so that it can no longer be refused.
     has_begun: bool,
+    /// Whether the fleet's word that let its head go has yet to be used for a chunk.
+    is_just_admitted: bool,
     /// When it may next try the store, unless that has failed it.
     store_retry: Option<Instant>,
 }
@@ -199,6 +201,7 @@ impl Writer {
             slice_due: is_slice.then_some(asked + SLICE_WAIT),
             last_sent,
             has_begun: false,
+            is_just_admitted: false,
             store_retry: Some(now + STORE_RETRY),
         };
         (writer, Body::Stream(body))
@@ -235,6 +238,13 @@ impl Writer {
         }
         self.lease.set_beginning(false);
         self.has_begun = true;
+        Ok(())
+    }
+
+    /// Asks for the fleet's word on its head and its first chunk together. That may have changed while it began.
+    pub async fn admit(&mut self, deadline: Instant) -> Result<(), Problem> {
+        self.gateway.names.allow(&self.credentials, self.layout, Some(deadline)).await?;
+        self.is_just_admitted = true;
         Ok(())
     }
 
@@ -406,7 +416,10 @@ impl Writer {
                 return Err(Cut::Stuck);
             }
             let room = timeout_at(next_look, self.chunks.clone().reserve_owned()).await;
-            self.gateway.names.allow(&self.credentials, self.layout).await.map_err(Cut::Refused)?;
+            if !std::mem::take(&mut self.is_just_admitted) {
+                let allowed = self.gateway.names.allow(&self.credentials, self.layout, None);
+                allowed.await.map_err(Cut::Refused)?;
+            }
             if let Ok(room) = room {
                 return room.map_err(|_| Cut::ClientLeft);
             }

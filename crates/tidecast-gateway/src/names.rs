@@ -95,11 +95,13 @@ impl Names {
         }
     }
 
-    /// Waits until a response may go on sending `layout`.
+    /// Waits until a response may go on sending `layout`. One whose head is yet to go, and is due `by`
+    /// some time, waits no longer than that, and for no renewal.
     pub async fn allow(
         self: &Arc<Self>,
         credentials: &Credentials,
         layout: Layout,
+        by: Option<Instant>,
     ) -> Result<(), Problem> {
         let (came, mut news) = (Instant::now(), self.news.subscribe());
         let mut began = came;
@@ -110,7 +112,12 @@ impl Names {
                     let is_same = it.object() == layout.object();
                     return is_same.then_some(()).ok_or(Problem::Refused(Refusal::Replaced));
                 }
-                Standing::Fresh(Err(it)) if it.is_about_the_token() && came.elapsed() < RENEWAL => {
+                Standing::Unknown if by.is_some_and(|by| Instant::now() >= by) => {
+                    return Err(self.hindrance(access));
+                }
+                Standing::Fresh(Err(it))
+                    if by.is_none() && it.is_about_the_token() && came.elapsed() < RENEWAL =>
+                {
                     began = Instant::now()
                 }
                 Standing::Fresh(Err(problem)) => return Err(problem),

@@ -228,6 +228,7 @@ impl Gateway {
             .begin(deadline, is_part)
             .await
             .inspect_err(|problem| self.names.doubt(credentials.in_use(), problem))?;
+        writer.admit(deadline).await?;
         *response.body_mut() = body;
         tokio::spawn(self.clone().send((credentials, layout), writer, pieces, hang_up.clone()));
         Ok(response)
@@ -248,7 +249,7 @@ impl Gateway {
         let ban = async {
             loop {
                 sleep(REVIEW_INTERVAL / 2).await;
-                if let Err(problem) = self.names.allow(&credentials, layout).await {
+                if let Err(problem) = self.names.allow(&credentials, layout, None).await {
                     return problem;
                 }
             }

@@ -4,13 +4,14 @@ use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 use std::process::Command;
 use std::thread;
+use std::time::Duration;
 
 use rustix::process::Signal;
 use tidecast_testing::{system, with_private_mounts};
 
-use super::Gateway;
 use super::store::{mount_store, read_range};
-use crate::harness::{Workdir, wait_for};
+use super::{Gateway, issue_token};
+use crate::harness::{Running, Workdir, wait_for};
 
 #[test]
 fn responses_that_miss_the_store_share_one_download() {
@@ -35,12 +36,7 @@ fn a_disk_that_hangs_costs_only_time() {
     with_private_mounts(|| {
         let (work, _up) = Workdir::with_fleet();
         ["stored", "new"].into_iter().for_each(|name| _ = work.publish(name, 3_000_000));
-        ["drive", "store"].into_iter().for_each(|it| fs::create_dir(work.path(it)).unwrap());
-        fs::write(work.path("drive/tidecast-gateway.lock"), "").unwrap();
-        let mut bindfs = Command::new("bindfs");
-        bindfs.args(["-f", "-o", "direct_io", "drive", "store"]).current_dir(work.path(""));
-        let mut drive = work.spawn(&mut bindfs);
-        wait_for("the mount", || work.path("store/tidecast-gateway.lock").exists());
+        let mut drive = mount_drive(&work);
         let gateway = Gateway::start(&work, "");
         gateway.fetch("stored");
         drive.signal(Signal::STOP);
@@ -86,4 +82,42 @@ fn a_rotten_block_cuts_no_response_that_does_not_need_it() {
     other.succeed();
     let [copy, title] = ["patch.copy", "patch"].map(|name| fs::read(work.path(name)).unwrap());
     assert!(copy == title[30_000_000..]);
+}
+
+#[test]
+fn a_request_whose_token_is_refused_while_it_waits_for_the_disk_gets_no_head_without_bytes() {
+    with_private_mounts(|| {
+        let (work, _up) = Workdir::with_fleet();
+        work.publish("stored", 2000);
+        let mut drive = mount_drive(&work);
+        let gateway = Gateway::start(&work, "");
+        gateway.fetch("stored");
+        issue_token(&work, "den --valid-for 17s");
+        // The fleet is asked every 10 s, so its next answer is the last good one.
+        thread::sleep(Duration::from_secs(10));
+        gateway.status("stored");
+        thread::sleep(Duration::from_millis(7500));
+        drive.signal(Signal::STOP);
+        thread::sleep(Duration::from_millis(1500));
+        let curl = |options| gateway.curl("stored", options).output();
+        let output = thread::scope(|scope| {
+            let waiting = scope.spawn(|| curl(&[]));
+            thread::sleep(Duration::from_millis(1200));
+            let _has_the_fleet_asked = curl(&["--head"]);
+            drive.signal(Signal::CONT);
+            waiting.join().unwrap().unwrap()
+        });
+        assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    });
+}
+
+/// Makes the store a mount that hangs while the returned process is stopped.
+fn mount_drive(work: &Workdir) -> Running {
+    ["drive", "store"].into_iter().for_each(|it| fs::create_dir(work.path(it)).unwrap());
+    fs::write(work.path("drive/tidecast-gateway.lock"), "").unwrap();
+    let mut bindfs = Command::new("bindfs");
+    bindfs.args(["-f", "-o", "direct_io", "drive", "store"]).current_dir(work.path(""));
+    let drive = work.spawn(&mut bindfs);
+    wait_for("the mount", || work.path("store/tidecast-gateway.lock").exists());
+    drive
 }
