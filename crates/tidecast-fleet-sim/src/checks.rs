@@ -11,8 +11,8 @@ use crate::access::{ALL, Access};
 use crate::cluster::Cluster;
 use crate::machine::{Machine, NOTICE_JUMP};
 
-/// No key is used for longer after its epoch was committed. A pause of under 0.5 s may go unnoticed.
-const KEY_LIFE: Duration = Duration::from_millis(25_500);
+/// No key is used for longer after its epoch was committed.
+const KEY_LIFE: Duration = Duration::from_secs(25);
 /// For how long a machine may go on as before when it wakes with stopped clocks.
 const WAKING: Duration = Duration::from_secs(2);
 
@@ -173,13 +173,14 @@ impl Checks {
     fn check_keys(&mut self, index: usize, machine: &Machine, now: Time) -> Result<(), Breach> {
         let Some(epoch) = machine.lease(now) else { return Ok(()) };
         let (sequence, secret) = (epoch.sequence, *epoch.secret.expose());
+        let is_image = !self.grace.is_zero() && machine.woke_at.is_some();
         match self.used.insert(sequence, secret) {
             Some(earlier) if earlier != secret => Err(Breach::RepeatedEpoch(index, sequence)),
             None if sequence < self.locked_out_from && self.grace.is_zero() => {
                 Err(Breach::LateLockout(index, sequence))
             }
             // An image replays the epochs that it held.
-            _ if now - self.committed[&secret] > KEY_LIFE && self.grace.is_zero() => {
+            _ if now - self.committed[&secret] > KEY_LIFE && !is_image => {
                 Err(Breach::OldKey(index, sequence))
             }
             _ => Ok(()),

@@ -216,7 +216,10 @@ fn afflict(fault: Fault, victim: usize, cluster: &mut Cluster, backup: Option<&B
     let machine = &mut cluster.machines[victim];
     match fault {
         Fault::LargeMessagesLost => machine.loses_large_messages = true,
-        Fault::Pause | Fault::Suspend | Fault::StoppedClocks => cluster.pause(victim),
+        Fault::Pause | Fault::Suspend | Fault::StoppedClocks => {
+            machine.may_lose_time |= fault != Fault::Pause;
+            cluster.pause(victim);
+        }
         Fault::ClockStep => {
             let step = Duration::from_secs(cluster.rng.random_range(2..20));
             cluster.deliver(victim, Duration::ZERO, Input::ClockSet(step));
@@ -233,7 +236,8 @@ fn afflict(fault: Fault, victim: usize, cluster: &mut Cluster, backup: Option<&B
             let old = image.filter(|_| fault == Fault::OldDisks);
             cluster.machines[victim].disk = old.map_or_else(Disk::default, |old| old.disk.clone());
             // Its config goes back too.
-            cluster.machines[victim].configured = old.and(backup).map(|it| it.machines.len());
+            cluster.machines[victim].configured =
+                old.zip(backup).map(|(old, all)| old.configured.unwrap_or(all.machines.len()));
         }
         Fault::DamagedDisks => {
             cluster.stop(victim);
@@ -259,6 +263,10 @@ fn change_edges(fault: Fault, victim: usize, cluster: &mut Cluster) {
     };
     let edit = if fault == Fault::AddEdge {
         let new = cluster.add_machine();
+        // The manual has only the new edge's config installed.
+        if cluster.rng.random_bool(0.8) {
+            cluster.machines[..new].iter_mut().for_each(|it| _ = it.configured.get_or_insert(new));
+        }
         cluster.start(new);
         Edit::AddEdge(edge(new))
     } else {
@@ -279,12 +287,13 @@ fn continue_without(victims: &[usize], until: Time, cluster: &mut Cluster) {
     }
 }
 
-/// Nothing can show a machine that all its clocks stopped if it makes a quorum with edges that were paused too.
+/// Nothing can show a machine that all its clocks stopped if it makes a quorum with edges whose boot clocks stopped too.
 /// The manual states that limit, so such a machine's hardware clock is made to show it.
 fn is_within_stated_limit(victim: usize, cluster: &Cluster) -> bool {
     let is_misled = |edge: EdgeId| {
         let machine = &cluster.machines[usize::from(edge.0)];
-        machine.paused_at.is_some()
+        machine.paused_at.is_some() && machine.may_lose_time
+            || edge == cluster.machines[victim].edge
             || machine.woke_at.is_some_and(|at| cluster.now - at < Duration::from_secs(25))
     };
     let process = cluster.machines[victim].process.as_ref();

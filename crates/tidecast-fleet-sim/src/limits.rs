@@ -12,13 +12,23 @@ use crate::faults::{Episode, Fault};
 pub struct Limits {
     /// The archive's last entry before each harm. An answer that was on its way may still confirm it.
     once_archived: Vec<Place>,
-    /// Whether the present voters must stay in reach until the archive is whole again.
-    needs_reach: bool,
-    /// Whether the last harm left a change with fewer than most voters, and not in the archive.
-    pub rests_on_a_minority: bool,
+    /// A machine that has every change, and must stay in reach until the archive is whole again.
+    witness: Option<usize>,
+    /// A change that the last harm left with fewer than most voters, and not in the archive.
+    exposed: Option<Place>,
 }
 
 impl Limits {
+    /// Whether that change is still in no quorum's copies, so that seeding takes `--give-up-later-changes`.
+    pub fn rests_on_a_minority(&self, cluster: &Cluster) -> bool {
+        let Some(change) = self.exposed else { return false };
+        let keepers = || cluster.running().filter(|it| cluster.node(*it).chain().contains(change));
+        let counts = |edge| {
+            keepers().any(|it| cluster.machines[it].edge == edge && cluster.status(it).vouches)
+        };
+        !keepers().all(|it| cluster.node(it).chain().state().members.voters.is_quorum(counts))
+    }
+
     /// Whether a fault would leave every confirmed entry in the archive, in the copies of most voters, or in one that is in reach.
     pub fn allow(
         &mut self,
@@ -28,12 +38,18 @@ impl Limits {
         episodes: &[Episode],
         cluster: &Cluster,
     ) -> bool {
-        self.needs_reach = self.needs_reach && !cluster.archived().contains(confirmed);
-        if self.needs_reach && !leaves_edges_in_reach(fault) {
+        if self.witness.take_if(|_| cluster.archived().contains(confirmed)).is_some() {
+            self.exposed = None;
+        }
+        if self.witness.is_some() && may_hide_any_edge(fault) {
             return false;
         }
         if !fault.harms_disks() && !fault.harms_archive() {
-            return true;
+            let stops = matches!(
+                fault,
+                Fault::Crash | Fault::Pause | Fault::Suspend | Fault::StoppedClocks
+            );
+            return self.witness.is_none_or(|it| !(stops && victims.contains(&it)));
         }
         let archived = cluster.archived();
         self.once_archived.extend(fault.harms_archive().then(|| archived.head()));
@@ -74,18 +90,19 @@ impl Limits {
         let former = Vec::from_iter(former);
         let answers = |(index, _): &(usize, Node)| cluster.machines[*index].running().is_some();
         let needs_reach = !former.is_empty() || !are_most;
-        let is_allowed = !needs_reach
-            || keepers.iter().all(answers)
-                && episodes.iter().map(|it| it.fault).chain([fault]).all(leaves_edges_in_reach);
-        self.needs_reach |= is_allowed && needs_reach;
-        if is_allowed {
-            self.rests_on_a_minority = !are_most;
+        let witness = keepers.iter().find(|it| answers(it)).map(|it| it.0);
+        let may_be_hidden =
+            episodes.iter().map(|it| it.fault).chain([fault]).any(may_hide_any_edge);
+        if needs_reach && (witness.is_none() || may_be_hidden) {
+            return false;
         }
-        is_allowed
+        self.witness = witness.filter(|_| needs_reach);
+        self.exposed = (!are_most).then_some(confirmed);
+        true
     }
 }
 
-fn leaves_edges_in_reach(fault: Fault) -> bool {
+fn may_hide_any_edge(fault: Fault) -> bool {
     use Fault::*;
-    matches!(fault, OldArchive | OldDisks | EmptyDisks | DamagedDisks | AddEdge)
+    matches!(fault, Partition | OneWayCut | Shatter | BadNetwork | PowerCut)
 }

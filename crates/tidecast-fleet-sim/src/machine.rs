@@ -48,6 +48,8 @@ pub struct Machine {
     /// How far its boot clock is behind the true time.
     pub(crate) lag: Duration,
     pub(crate) paused_at: Option<Time>,
+    /// Whether its boot clock may miss that pause.
+    pub(crate) may_lose_time: bool,
     /// When it last woke with a clock that had stood still.
     pub(crate) woke_at: Option<Time>,
 }
@@ -103,6 +105,7 @@ impl Machine {
             off_until: Time::default(),
             lag: Duration::ZERO,
             paused_at: None,
+            may_lose_time: false,
             woke_at: None,
         }
     }

@@ -103,14 +103,12 @@ impl Trial {
         let distance = Duration::from_millis(if rng.random() { 15 } else { 0 });
         cluster.machines.iter_mut().for_each(|machine| machine.distance = distance);
         cluster.wall_clock = rng.random_bool(0.7).then_some(Duration::from_secs(1_800_000_000));
-        let mut checks = Checks::default();
-        checks.grace = if kind == Kind::Clones { CLONE_GRACE } else { Duration::ZERO };
         Self {
             kind,
             cluster,
             operators: Operators::default(),
             studio: Studio::new(seed),
-            checks,
+            checks: Checks::default(),
             limits: Limits::default(),
             tally: Tally::default(),
         }
@@ -152,6 +150,9 @@ impl Trial {
             }
             episodes.push(Episode::begin(fault, victims, cluster, &backups));
             self.tally.faults += 1;
+            if matches!(fault, Fault::CloneFleet | Fault::HiddenRollback) {
+                self.checks.grace = CLONE_GRACE;
+            }
             if fault.harms_disks() {
                 // Two fleets go on taking bans that the other lacks, for as long as both run.
                 let until = if fault == Fault::CloneFleet { end } else { now };
@@ -182,7 +183,8 @@ impl Trial {
         }
         match self.confirm_a_change() {
             Err(Breach::Stuck(_))
-                if matches!(self.kind, Kind::HarmedArchive | Kind::HarmedBoth) =>
+                if matches!(self.kind, Kind::HarmedArchive | Kind::HarmedBoth)
+                    && self.cluster.needs_seeding(self.checks.last_confirmed()) =>
             {
                 let cluster = &mut self.cluster;
                 // If copies conflict, the operator must know which fleet has been taking the commands.
@@ -191,7 +193,8 @@ impl Trial {
                     (Vec::from_iter(cluster.running()), cluster.running().find(is_true));
                 _ = cluster.seed_archive(&all, None)
                     || cluster.seed_archive(&all, pick)
-                    || self.limits.rests_on_a_minority && cluster.seed_archive_from_any(&all);
+                    || self.limits.rests_on_a_minority(cluster)
+                        && cluster.seed_archive_from_any(&all);
                 cluster.machines.iter_mut().for_each(|it| it.store = cluster.store.clone());
                 self.tally.seeded = 1;
                 self.confirm_a_change()

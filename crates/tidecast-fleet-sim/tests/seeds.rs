@@ -58,6 +58,10 @@ planted! {
     a_founder_that_asks_only_the_edges_of_its_history_loses_a_change:
         ConsultLaterEdges, HarmedBoth, 1, [AddEdge, EmptyDisks, EmptyDisks, OldArchive, OldArchive, OldArchive, OldArchive]
             => SecondHistory(..),
+    a_fleet_that_needs_a_command_after_a_plain_rollback_is_seen:
+        RefillArchive, HarmedArchive, 3, [PowerCut, OldArchive] => Stuck(_),
+    a_founder_that_ignores_the_one_copy_in_reach_loses_a_change:
+        ConsultCopies, HarmedBoth, 3, [Crash, Pause, ArchiveDown, OldDisks, OldArchive] => SecondHistory(..),
     an_edge_that_keeps_a_losing_tail_never_rejoins:
         DropLosingTail, Crashes, 3, [Crash, FailingDisks, PowerCut] => Stuck(_),
     leaving_at_every_cut_ends_a_good_group:

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use rand::Rng;
 use tidecast_fleet::node::{Answer, Call, Input, Node};
-use tidecast_fleet::{Archive, ArchiveId, Chain, Edit, Error, FleetStatus, Outcome, Stamp};
+use tidecast_fleet::{Archive, ArchiveId, Chain, Edit, Error, FleetStatus, Outcome, Place, Stamp};
 
 use super::Cluster;
 use crate::store::MemoryStore;
@@ -66,6 +66,18 @@ impl Cluster {
             (Archive::new(self.store.clone(), &self.key), Chain::new(&self.key));
         _ = self.store.finish(archive.catch_up(&mut chain));
         chain
+    }
+
+    /// Whether the manual asks for `seed-archive`: the archive is lost, is from before a seeding, or contradicts the
+    /// copy with the last group. One that has only gone back needs no command.
+    pub(crate) fn needs_seeding(&self, confirmed: Place) -> bool {
+        let copies =
+            self.running().map(|it| self.node(it).chain()).filter(|it| it.contains(confirmed));
+        let copies = Vec::from_iter(copies.cloned());
+        let Ok(mut chain) = Chain::newest(&copies).cloned() else { return true };
+        let archive = Archive::new(self.store.clone(), &self.key);
+        let found = self.store.finish(archive.catch_up(&mut chain)).0.ok();
+        found < self.running().map(|index| self.status(index).archive).max()
     }
 
     /// The stamp of a command that begins now, and takes an edge's word for how far the history reaches.

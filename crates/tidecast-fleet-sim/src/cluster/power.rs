@@ -66,6 +66,7 @@ impl Cluster {
 
     /// Wakes a machine whose boot clock has counted the pause.
     pub fn resume(&mut self, index: usize) {
+        self.machines[index].may_lose_time = false;
         let Machine { paused_at, woke_at, .. } = &mut self.machines[index];
         // One that was frozen again as it woke has had no time to find that out.
         if let Some((paused, woke)) = paused_at.take().zip(woke_at.as_mut())

@@ -427,8 +427,18 @@ fn a_step_of_the_wall_clocks_ends_no_group_while_the_archive_is_down() {
 }
 
 #[test]
-fn an_edge_that_is_cut_off_from_the_leader_alone_loses_its_lease() {
+fn an_edge_that_is_cut_off_from_the_leader_alone_has_a_ban_when_its_command_returns() {
     let mut fleet = fleet(3);
+    let [leader, cut, _] = fleet.roles();
+    fleet.network.cut(&[leader], &[cut]);
+    fleet.confirm(revoke("thief"));
+    assert!(fleet.is_revoked(cut, "thief"));
+}
+
+#[test]
+fn it_loses_its_lease_if_no_edge_passes_its_messages_on() {
+    let mut fleet = fleet(3);
+    fleet.broken = Some(Rule::PassOn);
     let [leader, cut, _] = fleet.roles();
     fleet.network.cut(&[leader], &[cut]);
     fleet.confirm(revoke("thief"));

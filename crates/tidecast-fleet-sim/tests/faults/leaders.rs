@@ -137,13 +137,30 @@ fn a_founder_serves_as_soon_as_its_followers() {
     }
 }
 
-/// A known issue.
 #[test]
-#[should_panic(expected = "it failed after")]
 fn an_edge_that_reaches_every_voter_but_the_leader_goes_on_serving() {
     let mut fleet = fleet(5);
     let [leader, cut, ..] = fleet.roles::<5>();
     fleet.network.cut(&[leader], &[cut]);
     fleet.run_for(s(10.0));
     fleet.holds_for(10.0, |it| it.serves(cut));
+}
+
+#[test]
+fn so_does_one_whose_path_fails_one_way_and_through_its_restart_and_the_loss_of_another() {
+    for (seed, way) in (0..30).zip((0..3).cycle()) {
+        let mut fleet = fleet_of(seed, (0..5).map(edge));
+        let [leader, cut, other, ..] = fleet.roles::<5>();
+        let links = [(leader, cut), (cut, leader)].into_iter().enumerate();
+        fleet.network.cuts.extend(links.filter(|it| it.0 != way).map(|it| it.1));
+        fleet.run_for(s(3.0));
+        fleet.holds_for(5.0, |it| it.serves(cut));
+        fleet.stop(other);
+        fleet.holds_for(5.0, |it| it.serves(cut));
+        fleet.restart_with(cut, Disk::default());
+        fleet.settle();
+        assert_eq!(fleet.edit(cut, revoke("thief")).unwrap().standing, Standing::Confirmed);
+        fleet.network.cuts.clear();
+        fleet.holds_for(5.0, |it| it.serves(cut) && it.status(leader).term == 1);
+    }
 }

@@ -198,6 +198,23 @@ fn a_removed_edge_that_is_restored_with_the_archive_is_told_and_founds_nothing()
     }
 }
 
+/// The others' archive is whole, so they see no reason to call it.
+#[test]
+fn a_removed_edge_that_is_restored_with_a_copy_of_the_archive_asks_the_edges_of_its_config() {
+    let serves = |broken| {
+        let mut fleet = fleet(1);
+        let (disk, archive) = (fleet.machines[0].disk.clone(), fleet.store.contents().clone());
+        add(&mut fleet);
+        remove(&mut fleet, 0);
+        fleet.run_for(s(30.0));
+        (fleet.broken, fleet.machines[0].store) = (broken, Default::default());
+        *fleet.machines[0].store.contents() = archive;
+        fleet.restart_with(0, disk);
+        fleet.run_until(s(20.0), |it| it.serves(0))
+    };
+    assert!(!serves(None) && serves(Some(Rule::ConsultConfig)));
+}
+
 #[test]
 fn a_removed_edge_gets_no_entry_from_after_its_removal() {
     let mut fleet = with_founder_restored(true, None);

@@ -93,6 +93,7 @@ impl Node {
             },
             is_led: self.has_leader(host.now()) && self.timing().is_current(host.now()),
             has_left: self.has_left(),
+            reaches: self.reached_leader(host.now()),
         }
     }
 
@@ -159,6 +160,7 @@ impl Node {
         let pledges = founding.pledges.clone();
         let unbroken = self.archive.unbroken(host.now())?;
         if !self.can_start_with(|edge| pledges.contains_key(&edge))
+            || host.breaks(Rule::RefillArchive) && unbroken < self.chain.head().slot
             || !pledges.iter().all(|(edge, (_, theirs))| self.has_all_of(*edge, theirs, host))
         {
             return None;

@@ -57,7 +57,8 @@ impl Node {
         match message {
             // One that lacks its removal may have begun a history of its own, which must stop no start.
             Message::Report(report) if report.has_left && !self.has_leader(host.now()) => {
-                let report = Report { stance: Stance::Unready, member: None, ..report };
+                let report =
+                    Report { stance: Stance::Unready, member: None, reaches: None, ..report };
                 return self.hear_report(from, report, host);
             }
             Message::Entries(after, entries) if has_reported => {
@@ -67,7 +68,10 @@ impl Node {
             Message::Hello(_) => {
                 let report = self.report(host);
                 let stance = report.stance.min(Stance::Unready);
-                host.send(from, Message::Report(Report { stance, member: None, ..report }));
+                host.send(
+                    from,
+                    Message::Report(Report { stance, member: None, reaches: None, ..report }),
+                );
             }
             Message::Fetch(after) => self.hear_fetch(from, after, former.slot, host),
             _ => return,

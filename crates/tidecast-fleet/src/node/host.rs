@@ -94,6 +94,12 @@ pub enum Rule {
     ConsultCopies,
     /// That includes the edges which only the config names, and those which get time to call.
     ConsultLaterEdges,
+    /// The config's edges are needed even so, since some edges never call.
+    ConsultConfig,
+    /// A founder fills an archive that was rolled back.
+    RefillArchive,
+    /// An edge passes messages on between its leader and an edge that can't reach it.
+    PassOn,
     /// A removed edge is told so.
     TellRemoved,
     /// An edge gives up a tail whose first slot the archive holds differently.

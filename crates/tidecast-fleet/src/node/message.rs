@@ -5,6 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidecast_wire::catalogue::Title;
+use tidecast_wire::ids::EdgeId;
 use tidecast_wire::time::{FleetTime, Time};
 
 use super::agreed::{Agreed, Proposal, Version};
@@ -34,6 +35,10 @@ pub enum Message {
     Entries(Place, Vec<Bytes>),
     /// The first of these entries is not in the chain that ends with the second.
     Lacks(Place, Place),
+    /// To be passed on to this edge, which the sender can't reach.
+    Forward(EdgeId, Box<Self>),
+    /// Passed on from this edge.
+    Forwarded(EdgeId, Box<Self>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -221,6 +226,9 @@ pub struct Report {
     /// Whether its chain has its own removal.
     #[serde(default)]
     pub has_left: bool,
+    /// The leader to which it would pass messages on.
+    #[serde(default)]
+    pub reaches: Option<EdgeId>,
 }
 
 /// What an edge makes of a cold start.

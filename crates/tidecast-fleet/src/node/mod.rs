@@ -13,6 +13,7 @@ mod archiver;
 mod call;
 mod catch_up;
 mod cold_start;
+mod detours;
 mod election;
 mod epochs;
 mod follower;
@@ -88,6 +89,7 @@ impl Node {
             dissolved: None,
             cold_start: ColdStart::default(),
             former: Default::default(),
+            detours: Default::default(),
             calls: Calls::default(),
             fetched_at: None,
             unreadable: None,
@@ -104,6 +106,8 @@ impl Node {
 
     /// Takes an input, and does all that has become possible or due.
     pub fn handle(&mut self, input: Input, host: &mut dyn Host) {
+        let input = self.unwrapped(input, host.now());
+        let host = &mut self.routed(host);
         match input {
             Input::Tick => {}
             Input::Clock(from, _) if self.shuns(from) => return,
@@ -126,11 +130,12 @@ impl Node {
         if host.breaks(Rule::CheckTime) {
             self.clock.trust_until(host.now() + LEADERLESS_AFTER);
         }
-        if host.breaks(Rule::ConsultLaterEdges) {
+        if host.breaks(Rule::ConsultLaterEdges) || host.breaks(Rule::ConsultConfig) {
             self.configured.clear();
         }
         self.consider_cold_start(host);
         self.call_former(host);
+        self.plan_detour(host);
         self.campaign_if_due(host);
         self.send_edits(host);
         self.follow(host);
@@ -177,6 +182,8 @@ impl Node {
             Message::Fetch(after) => self.hear_fetch(from, after, u64::MAX, host),
             Message::Entries(after, entries) => self.hear_entries(after, entries, host),
             Message::Lacks(own, theirs) => self.cold_start.note_fork(from, own, theirs),
+            Message::Forward(to, message) => self.forward(from, to, message, host),
+            Message::Forwarded(..) => {}
         }
     }
 

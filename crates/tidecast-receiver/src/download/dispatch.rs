@@ -79,7 +79,9 @@ pub(super) fn dispatch(
             }
         }
         Message::Draft(Frame::Key(key)) => {
-            transfer.membership.keyed(key, outbox);
+            if transfer.membership.keyed(key, outbox) {
+                transfer.monitor.forget();
+            }
         }
         Message::Draft(Frame::Join(join)) => {
             transfer.membership.invited(now, &join, outbox);

@@ -1,5 +1,6 @@
 //! A channel that an edge has announced: its keys, its sources, and the layers that are joined.
 
+mod recount;
 #[cfg(feature = "summaries")]
 mod summary;
 
@@ -60,6 +61,8 @@ pub(crate) struct Channel {
     /// In the order in which they came.
     keys: Vec<(ChannelKey, Epoch)>,
     authenticator: Authenticator,
+    /// Each comes just before its epoch's key.
+    last_anchor: Option<(u64, Anchor)>,
     queues: FlowQueues,
     holes: Holes,
     layers: Vec<Option<Box<Layer>>>,
@@ -90,6 +93,7 @@ impl Channel {
             sources,
             is_granted: false,
             keys: Vec::new(),
+            last_anchor: None,
             authenticator: Authenticator::new(announce.channel, plan.layers.len()),
             layers: plan.layers.iter().map(|_| None).collect(),
             queues: FlowQueues::default(),
@@ -349,6 +353,7 @@ impl Channel {
 
     pub fn anchor(&mut self, sequence: u64, anchor: Anchor) {
         self.authenticator.anchor(sequence, anchor);
+        self.last_anchor = Some((sequence, anchor));
     }
 
     pub fn has_key(&self, sequence: u64) -> bool {

@@ -170,11 +170,18 @@ impl Membership {
         self.channel.as_mut().filter(|channel| channel.index == index)
     }
 
-    pub fn keyed(&mut self, key: frame::Key, outbox: &mut Outbox) {
+    /// Returns whether the fleet's epoch numbers have gone back.
+    pub fn keyed(&mut self, key: frame::Key, outbox: &mut Outbox) -> bool {
         let channel = self.channel.as_mut().filter(|channel| channel.id == key.channel);
-        if let Some((channel, epoch)) = channel.zip(self.keyring.epoch(key.sequence)) {
-            channel.add_key(key, epoch, outbox);
+        let Some((channel, epoch)) = channel.zip(self.keyring.epoch(key.sequence)) else {
+            return false;
+        };
+        let is_recounted = channel.is_recounted_by(&key, epoch);
+        if is_recounted {
+            channel.forget_numbers();
         }
+        channel.add_key(key, epoch, outbox);
+        is_recounted
     }
 
     /// Answers `MC_JOIN`.

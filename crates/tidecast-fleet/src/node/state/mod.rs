@@ -3,6 +3,7 @@
 pub mod archive_client;
 pub mod calls;
 pub mod cold_start;
+pub mod detours;
 pub mod leader;
 pub mod member;
 pub mod saver;
@@ -14,6 +15,7 @@ use tidecast_wire::time::Time;
 use self::archive_client::ArchiveClient;
 use self::calls::Calls;
 use self::cold_start::{ColdStart, FormerEdges};
+use self::detours::Detours;
 use self::leader::Leader;
 use self::member::Member;
 use self::saver::Saver;
@@ -44,6 +46,7 @@ pub struct Node {
     pub(super) dissolved: Option<Place>,
     pub(super) cold_start: ColdStart,
     pub(super) former: FormerEdges,
+    pub(super) detours: Detours,
     pub(super) calls: Calls,
     pub(super) fetched_at: Option<Time>,
     /// The last entry that another edge sent, if the chain would not take it.
