@@ -19,7 +19,7 @@ mod threads;
 pub use bucket::Bucket;
 pub use folder::Folder;
 pub use location::Location;
-pub use open::{for_admin, for_admin_at, for_edge};
+pub use open::{for_admin, for_admin_at, for_edge, for_edge_at};
 pub use probe::probe;
 pub use server::serve;
 pub use store::{Answer, Created, Error, MAX_OBJECT, Store};

@@ -18,7 +18,15 @@ pub fn for_edge(
     address: &ArchiveAddress,
     credentials: Arc<Credentials>,
 ) -> Result<Arc<dyn Store>, Error> {
-    open(&Location::here(address), credentials.config().authority_fingerprint(), || {
+    for_edge_at(&Location::here(address), credentials)
+}
+
+/// The same, at a place that a mark has named.
+pub fn for_edge_at(
+    place: &Location,
+    credentials: Arc<Credentials>,
+) -> Result<Arc<dyn Store>, Error> {
+    open(place, credentials.config().authority_fingerprint(), || {
         let (_, tls) = credentials.peer_tls();
         Ok(Caller { tls, revoked: Box::new(move || credentials.revocations()) })
     })

@@ -142,7 +142,12 @@ impl Episode {
             }
             Fault::MoveArchive => {
                 let running = cluster.running().filter(|it| others.first() != Some(it));
-                if cluster.seed_archive(&Vec::from_iter(running), None) {
+                let from = Vec::from_iter(running);
+                let is_seeded = match cluster.rng.random() {
+                    true => cluster.move_archive(&from),
+                    false => cluster.seed_archive(&from, None),
+                };
+                if is_seeded {
                     victims
                         .iter()
                         .for_each(|it| cluster.machines[*it].store = cluster.store.clone());

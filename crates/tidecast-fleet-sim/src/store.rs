@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::fmt;
 use std::future::poll_fn;
-use std::sync::{Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::task::{Poll, Waker};
 
 use bytes::Bytes;
@@ -23,6 +23,8 @@ pub struct Contents {
     pub late: Vec<(String, Bytes)>,
     /// How many bytes it has given out.
     pub bytes_read: usize,
+    /// The store that its mark names, with which it shares its round trips.
+    pub(crate) successor: Option<Arc<MemoryStore>>,
     round_trips: u32,
     /// The calls that end with the present round trip.
     waiting: Vec<Waker>,
@@ -47,16 +49,22 @@ impl MemoryStore {
 
     /// Runs a job on this store, and returns its round trips too. Calls that are made together share one.
     pub(crate) fn finish<T>(&self, job: impl Future<Output = T>) -> (T, u32) {
-        let (mut job, before) = (std::pin::pin!(job), self.contents().round_trips);
+        let (mut job, mut round_trips) = (std::pin::pin!(job), 0);
         loop {
-            let outcome = job.as_mut().now_or_never();
-            let mut contents = self.contents();
-            if let Some(outcome) = outcome {
-                return (outcome, contents.round_trips - before);
+            match job.as_mut().now_or_never() {
+                Some(outcome) => return (outcome, round_trips),
+                None => round_trips += u32::from(self.end_round_trip()),
             }
-            contents.round_trips += u32::from(!contents.waiting.is_empty());
-            contents.waiting.drain(..).for_each(Waker::wake);
         }
+    }
+
+    /// Returns whether any call was waiting.
+    fn end_round_trip(&self) -> bool {
+        let mut contents = self.contents();
+        let had_calls = !contents.waiting.is_empty();
+        contents.round_trips += u32::from(had_calls);
+        contents.waiting.drain(..).for_each(Waker::wake);
+        had_calls | contents.successor.as_ref().is_some_and(|it| it.end_round_trip())
     }
 
     fn answer<'a, T: Send + 'a>(

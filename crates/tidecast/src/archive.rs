@@ -96,9 +96,10 @@ impl SeedArchive {
     pub fn run(self) -> Result<()> {
         let (mut fleet, _lock) = self.fleet.open_with_edges()?;
         let old = fleet.archive()?.clone();
-        let new = FleetDir::archive_for(fleet.path(), self.archive.or(Some(old)))?;
+        let new = FleetDir::archive_for(fleet.path(), self.archive.clone().or(Some(old)))?;
         let any = if self.give_up_later_changes { Seed::Newest } else { Seed::MostVoters };
-        let seeded = Client::new(&fleet)?.seed_archive(&new, self.from.unwrap_or(any));
+        let seeded = Client::new(&fleet)?
+            .seed_archive(self.archive.and(Some(&new)), self.from.unwrap_or(any));
         let Seeded { entries, has_moved, has_spare, warnings } =
             seeded.context("the archive is not seeded")?;
         fleet.set_archive(new.clone())?;

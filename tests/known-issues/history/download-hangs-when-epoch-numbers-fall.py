@@ -1,12 +1,15 @@
 #!/usr/bin/env python3
 """A running download must outlast a restore after which the fleet's epochs have lower numbers.
 
-1. Back up an edge and its archive. Start it with its clock an hour ahead (CONTROL=1: with the right time).
-2. Begin a download on a channel. Once it holds as many keys as it can, restore the backup and set the clock right.
+That takes clocks that are in doubt or set back. An edge of 0.5 never goes by its clock, so TIDECAST_0_5 stands for one.
+
+1. Back up an edge and its archive, and restart the edge twice.
+2. Begin a download on a channel. Once it holds as many keys as it can, restore the backup (CONTROL=1: only restart).
 
 It must pass.
 """
 
+import os
 import subprocess
 from pathlib import Path
 
@@ -16,16 +19,19 @@ RESTORED = ("fleet.archive", "host-0")
 
 
 def case(lab):
+    def restart(*restored):
+        lab.stop()
+        lab.restore(*restored)
+        lab.start(0, program=os.environ["TIDECAST_0_5"])
+        need(lab.can_serve(60), "the edge did not start")
+
     lab.init(1, "--slowest-line", "4Mbit")
-    lab.bring_up(0)
+    lab.install(0)
+    restart()
     lab.publish("game", size=25_000_000)
     lab.back_up(*RESTORED)
-    lab.stop()
-    Path("offset").write_text("0" if CONTROL else "3600")
-    config = Path("host-0/edge/edge.toml")
-    config.write_text(f'wall_clock_offset_file = "{lab.root}/offset"\n' + config.read_text())
-    lab.start(0)
-    need(lab.is_ready(seconds=60), "the edge did not start")
+    restart()
+    restart()
     Path("token").write_text(lab.must("token", "--fleet", "fleet", "player", quiet=True).out)
 
     def epoch():
@@ -35,9 +41,7 @@ def case(lab):
     options = "--profile", "fleet/console.toml", "--token-file", "token", "--max-rate", "4Mbit"
     get = lab.spawn("get", *options, "game", "-o", "copy")
     need(until(lambda: epoch() >= first + 3, 90) and get.poll() is None, "the download ended too soon")
-    lab.stop()
-    lab.restore(*RESTORED)
-    lab.start(0)
+    restart(*() if CONTROL else RESTORED)
     need(CONTROL or 0 < until(epoch, 60) < first, "the numbers did not fall")
     try:
         result = lab.finish(get, quiet=True, timeout=120)

@@ -1,6 +1,8 @@
 #!/usr/bin/env python3
 """`add-edge` from a folder that has missed a move must not give the new edge the old archive.
 
+Nor may `seed-archive` from that folder move the archive back unasked, once the old place is deleted.
+
 It must pass.
 """
 
@@ -14,7 +16,11 @@ def case(lab):
     lab.must("seed-archive", "--fleet", "fleet", "--archive", lab.root / "second")
     lab.reinstall_in_turn(0)
     added = lab.run("add-edge", "--fleet", "copy", lab.host(1))
-    return added.code != 1 or "has moved to second" not in added.text, last_line(added)
+    if added.code != 1 or "has moved to second" not in added.text:
+        return True, last_line(added)
+    sh("rm", "-r", "fleet.archive")
+    seeded = lab.run("seed-archive", "--fleet", "copy")
+    return seeded.code != 1 or "has moved to second" not in seeded.text, last_line(seeded)
 
 
 main(case)

@@ -161,8 +161,12 @@ impl Client {
         Ok(LocalCopy::chain_in(self.fleet.path(), &self.fleet.archive_key()?)?)
     }
 
-    /// Writes a new archive, and has the edges refuse the old one.
-    pub fn seed_archive(&self, archive: &ArchiveAddress, from: Seed) -> Result<Seeded, Error> {
+    /// Writes a new archive, by default at the folder's place, and has the edges refuse the old one.
+    pub fn seed_archive(
+        &self,
+        archive: Option<&ArchiveAddress>,
+        from: Seed,
+    ) -> Result<Seeded, Error> {
         self.runtime.block_on(seeding::seed(&self.fleet, archive, from))
     }
 

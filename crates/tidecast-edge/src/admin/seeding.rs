@@ -48,11 +48,15 @@ pub struct Seeded {
 
 pub(super) async fn seed(
     fleet: &FleetDir,
-    address: &ArchiveAddress,
+    named: Option<&ArchiveAddress>,
     from: Seed,
 ) -> Result<Seeded, Error> {
+    let address = named.unwrap_or(fleet.archive()?);
     let (key, target) = (fleet.archive_key()?, Location::here(address));
     let mut copies = Copies::gather(fleet, &key).await?;
+    if let Some(place) = copies.used_instead_of(address).filter(|_| named.is_none()) {
+        return Err(Error::Refused(ArchiveError::Moved(place.to_string()).to_string()));
+    }
     let chain = copies.choose(from)?;
     if from == Seed::MostVoters {
         let found = async { open(&target, fleet, &key)?.catch_up(&mut chain.clone()).await };
@@ -259,6 +263,13 @@ impl Copies {
             }
         }
         Ok(())
+    }
+
+    /// Where the edges have a whole archive, if none of them uses this address.
+    fn used_instead_of(&self, address: &ArchiveAddress) -> Option<&Location> {
+        let used = || self.archives.iter().filter(|trail| self.in_use.contains(&trail.places[0]));
+        let whole = used().find(|trail| trail.fault.is_none() && trail.id == Some(self.latest))?;
+        used().all(|trail| trail.end().address != *address).then(|| whole.end())
     }
 
     /// The ends of the copies that have only confirmed entries.

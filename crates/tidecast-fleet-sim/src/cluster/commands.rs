@@ -117,7 +117,22 @@ impl Cluster {
         self.seed(from, pick, false)
     }
 
-    /// The same with `--give-up-later-changes`, which takes the newest copy however few there are.
+    /// Seeds a new store, and marks the old one as moved, as `seed-archive` does if that is in reach.
+    pub fn move_archive(&mut self, from: &[usize]) -> bool {
+        let old = self.store.clone();
+        if !self.seed_archive(from, None) {
+            return false;
+        }
+        let mut places = self.places.lock().unwrap();
+        let place = places.len().to_string();
+        places.push(self.store.clone());
+        old.contents().successor = Some(self.store.clone());
+        let [left, new] = [&old, &self.store].map(|it| Archive::new(it.clone(), &self.key));
+        _ = old.finish(async { left.retire(&place, new.id().await?).await });
+        true
+    }
+
+    /// Seeds with `--give-up-later-changes`, which takes the newest copy however few there are.
     pub(crate) fn seed_archive_from_any(&mut self, from: &[usize]) -> bool {
         self.seed(from, None, true)
     }

@@ -5,14 +5,15 @@ mod power;
 
 use std::collections::BTreeMap;
 use std::net::{Ipv4Addr, SocketAddr};
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use bytes::Bytes;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
+use tidecast_archive::Store;
 use tidecast_fleet::node::{Answer, ArchiveReply, ArchiveRequest, Input, Rule, TICK};
-use tidecast_fleet::{Archive, ArchiveError, ArchiveId, Chain, Edge, Error, Genesis};
+use tidecast_fleet::{Archive, ArchiveError, ArchiveId, Chain, Edge, Error, Following, Genesis};
 use tidecast_trust::{ArchiveKey, Peer};
 use tidecast_wire::ids::EdgeId;
 use tidecast_wire::time::Time;
@@ -49,6 +50,10 @@ pub struct Cluster {
     pub answers: BTreeMap<u64, Result<Answer, Error>>,
     pub(crate) rng: SmallRng,
     key: ArchiveKey,
+    /// The stores that marks name, by their indexes.
+    places: Arc<Mutex<Vec<Arc<dyn Store>>>>,
+    /// How each process uses its archive, with the store that its config names.
+    archives: BTreeMap<u64, (Arc<MemoryStore>, Arc<Following>)>,
     /// Numbers events, processes and calls.
     count: u64,
     events: BTreeMap<(Time, u64), Box<(usize, Event)>>,
@@ -104,6 +109,8 @@ impl Cluster {
             answers,
             rng,
             key,
+            places: Default::default(),
+            archives: BTreeMap::new(),
             count,
             events,
             backlog,
@@ -252,7 +259,7 @@ impl Cluster {
             false => Some(Mishap::Refused),
         };
         let (reply, round_trips) = match self.machines[index].reaches_archive {
-            true => store.finish(Archive::new(store.clone(), &self.key).perform(request)),
+            true => store.finish(self.archive_of(process, &store).perform(request)),
             false => (Err(ArchiveError::Store("it is down".into())), 1),
         };
         store.contents().mishap = None;
@@ -263,6 +270,18 @@ impl Cluster {
         }
         let (delay, reply) = (self.archive_delay(), Event::Own(process, Own::Reply(reply)));
         self.schedule(index, delay, Event::AfterRoundTrips(round_trips - 1, reply.into()));
+    }
+
+    fn archive_of(&mut self, process: u64, store: &Arc<MemoryStore>) -> Arc<Following> {
+        if self.archives.get(&process).is_none_or(|(named, _)| !Arc::ptr_eq(named, store)) {
+            let places = self.places.clone();
+            let open = move |marks: &[String]| {
+                places.lock().unwrap().get(marks.last()?.parse::<usize>().ok()?).cloned()
+            };
+            let archive = Following::new(Archive::new(store.clone(), &self.key), open);
+            self.archives.insert(process, (store.clone(), archive.into()));
+        }
+        self.archives[&process].1.clone()
     }
 
     fn end_write(&mut self, index: usize, is_torn: bool) {

@@ -542,13 +542,11 @@ fn the_first_changes_of_a_backlog_are_confirmed_before_the_last_is_written() {
     assert!(fleet.run_until(s(15.0), |it| !it.is_revoked(0, "pardoned")));
 }
 
-/// A known issue.
 #[test]
-#[should_panic(expected = "the fleet waits for the second restart")]
 fn two_of_three_voters_can_move_to_a_new_archive_one_at_a_time() {
     let mut fleet = fleet(3);
     fleet.stop(2);
-    assert!(fleet.seed_archive(&[0, 1], None));
+    assert!(fleet.move_archive(&[0, 1]));
     fleet.machines[0].store = fleet.store.clone();
     fleet.restart(0);
     assert!(fleet.run_until(s(10.0), |it| it.serves(0)), "the fleet waits for the second restart");

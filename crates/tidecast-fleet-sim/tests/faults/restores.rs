@@ -142,3 +142,23 @@ fn an_edge_whose_number_has_gone_to_another_machine_brings_back_its_bans() {
     fleet.start(new);
     assert!(fleet.run_until(s(5.0), |it| it.is_revoked(0, "thief")));
 }
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "it failed after")]
+fn a_fleet_goes_on_serving_beside_its_clones() {
+    let mut fleet = fleet(3);
+    fleet.clone_fleet();
+    fleet.run_for(s(60.0));
+    fleet.holds_for(60.0, |it| it.serves(0));
+}
+
+/// A known issue. A call to NFS that is 100 ms away takes 1 to 2 s.
+#[test]
+#[should_panic(expected = "the start takes too long")]
+fn a_fleet_serves_10_s_after_a_power_cut_with_calls_as_slow_as_distant_nfs() {
+    let mut fleet = fleet(3);
+    fleet.archive_latency = s(1.5);
+    (0..3).for_each(|index| fleet.restart(index));
+    assert!(fleet.run_until(s(10.0), Cluster::is_settled), "the start takes too long");
+}

@@ -11,7 +11,7 @@ use tidecast_wire::time::Time;
 use tokio::sync::mpsc;
 
 use super::handle::Event;
-use crate::archive::{Archive, ArchiveRequest};
+use crate::archive::{ArchiveRequest, Following};
 use crate::copy::{CopyWrite, LocalCopy};
 use crate::error::Error;
 use crate::node::{Answer, Host, Input, Message};
@@ -23,7 +23,7 @@ const MEASURE_EVERY: Duration = Duration::from_millis(250);
 pub struct Machine {
     /// Straight from the kernel: a generator in memory would repeat itself in a cloned machine.
     random: UnwrapErr<OsRng>,
-    archive: Archive,
+    archive: Arc<Following>,
     clocks: Arc<Clocks>,
     writes: blocking::Sender<CopyWrite>,
     events: mpsc::Sender<Event>,
@@ -36,7 +36,7 @@ impl Machine {
     /// Starts a thread for the disk, which ends when this is dropped.
     pub fn new(
         mut copy: LocalCopy,
-        archive: Archive,
+        archive: Arc<Following>,
         clocks: Arc<Clocks>,
         events: mpsc::Sender<Event>,
     ) -> std::io::Result<Self> {

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use tidecast_archive::{Location, for_edge_at};
 use tidecast_trust::EdgeConfig;
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::{mpsc, oneshot, watch};
@@ -13,7 +14,7 @@ use super::driver::Driver;
 use super::handle::{Event, Running, View};
 use super::machine::Machine;
 use super::{pause_watch, upkeep};
-use crate::archive::Archive;
+use crate::archive::{Archive, Following};
 use crate::copy::LocalCopy;
 use crate::error::Error;
 use crate::history::memory::{MemoryLimit, fits};
@@ -82,8 +83,14 @@ fn start(
     if node.is_outgrown(tidecast_net::now()) {
         return Err(no_room());
     }
-    let store = tidecast_archive::for_edge(&config.archive, mesh.gatekeeper.credentials.clone());
+    let (place, credentials) =
+        (Location::here(&config.archive), mesh.gatekeeper.credentials.clone());
+    let store = for_edge_at(&place, credentials.clone());
     let archive = Archive::new(with_deadlines(store.map_err(cant_start)?), &key).within(memory);
+    let archive = Arc::new(Following::new(archive, move |marks| {
+        let place = marks.iter().try_fold(place.clone(), |place, mark| place.follow(mark)).ok()?;
+        for_edge_at(&place, credentials.clone()).ok().map(with_deadlines)
+    }));
     let (events, queue) = mpsc::channel(EVENT_QUEUE);
     let machine =
         Machine::new(copy, archive, mesh.clocks.clone(), events.clone()).map_err(cant_start)?;
