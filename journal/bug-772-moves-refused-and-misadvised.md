@@ -6,7 +6,7 @@
 
 **Cause.** With no group running, the target had to be the place at which the marks end. But it is enough that this place is whole, since it is one of the copies. And an edge of 0.5 does not say with its copy whether it is current.
 
-**Fix.** Only a target that the marks pass through is refused. Each edge is asked whether it is current by `Ready`, which 0.5 answers too.
+**Fix.** A folder that knows of the move may name any target that the marks don't pass through. The first fix let a restored folder do so too, which an older test refused. Each edge is asked whether it is current by `Ready`, which 0.5 answers too.
 
 **Cost.** One more round trip to each edge.
 

@@ -16,7 +16,7 @@ Someone who wrote none of the changes read every test that lost a line between 7
 A second reader then checked the later changes, and what became of those six.
 
 - The repair's bound is back, with room for the kept file and the stored frame. The founder's limit is 3 s. The script now stops its command between looks, and fails its set-up if the list was not cut. It exits 1 with 0.5. That script and the repair's last figure came after the second reading.
-- The seeds' excuse, the founder's double breach and the clock test's `reboot` still stand.
+- The seeds' excuse, the founder's double breach and the clock test's `reboot` were [undone later](bug-783-excuses-of-the-fleets-seeds.md).
 - `every_certificate_is_replaced_under_a_download_and_an_edge_that_was_down_follows` failed in CI, as one stutter kept an edge degraded for longer than the download. It now demands full health after the download. The reader found that it accepted any fault meanwhile, so it now accepts only `stuttering`.
 - `updates-of-0.5-finish.py` can't pass with a save lost or a wrong byte. It compares no modes or links, and allows files that 0.5 had half punched.
 

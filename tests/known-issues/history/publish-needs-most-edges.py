@@ -19,7 +19,8 @@ def case(lab):
         lab.stop(1)
     need(lab.can_serve(60), "the fleet does not serve")
     Path("game.bin").write_bytes(bytes(1000))
-    result = lab.run("publish", "--fleet", "fleet", "game.bin", "--unchecked", timeout=300)
+    result = lab.run("publish", "--fleet", "fleet", "game.bin", "--name", "game", "--unchecked", timeout=300)
+    need(result.code != 2, result.text)
     return result.code != 0, last_line(result)
 
 

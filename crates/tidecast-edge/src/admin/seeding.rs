@@ -186,7 +186,7 @@ struct Copies {
     current: Vec<EdgeId>,
     /// The latest archive that any of them knows of.
     latest: ArchiveId,
-    /// Every place that may hold an archive of the fleet, and those of them that edges use.
+    /// Every place that may hold an archive of the fleet, the folder's first, and those of them that edges use.
     places: Vec<Location>,
     in_use: Vec<Location>,
 }
@@ -250,6 +250,8 @@ impl Copies {
         }
         for trail in self.archives.iter().filter(|trail| trail.places.len() > 1) {
             let end = trail.end();
+            // A folder that has missed the move must first be led to its end.
+            let goes_further = self.places[0] == *end && !trail.places.contains(target);
             if trail.fault.is_some() || trail.id < trail.named {
                 let cause = trail.fault.clone().unwrap_or(ArchiveError::Replaced);
                 return Err(Error::Refused(format!(
@@ -258,7 +260,7 @@ impl Copies {
                      --give-up-later-changes",
                     chain.head().slot
                 )));
-            } else if end != target && trail.places.contains(target) && !trail.is_circular {
+            } else if end != target && !goes_further && !trail.is_circular {
                 return Err(Error::Refused(ArchiveError::Moved(end.to_string()).to_string()));
             }
         }

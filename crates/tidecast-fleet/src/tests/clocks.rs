@@ -8,7 +8,7 @@ use tidecast_wire::time::Time;
 
 use super::cluster::{Cluster, until};
 use crate::Members;
-use crate::wall_clock::{WallClock, WallReading};
+use crate::wall_clock::{MEMORY_FILE, REACHED_FILE, WallClock, WallReading};
 
 pub const TWO_DAYS: i64 = 2 * 24 * 3600;
 
@@ -28,9 +28,9 @@ fn all_know_the_time(cluster: &Cluster) -> bool {
     cluster.up().into_iter().all(right)
 }
 
-async fn reboot_without_edge_2(cluster: &mut Cluster, edges: &[u16]) {
+async fn reboot_without_edge_2(cluster: &mut Cluster, edges: &[u16], lost: &[&str]) {
     cluster.stop(edges.to_vec()).await;
-    cluster.reboot(edges);
+    lost.iter().for_each(|file| cluster.forget(edges, file));
     start_without_edge_2(cluster, edges).await;
 }
 
@@ -48,6 +48,10 @@ async fn with_an_edge_down_a_wrong_wall_clock_is_outvoted_until_its_machine_rest
         assert!(cluster.edge(0).status().clock_fault.unwrap().contains(way));
         let is_saved = |edge| !cluster.edge(edge).node.mesh.clocks.wall.has_unsaved_memory();
         until("the time is saved", || (0..2).all(is_saved)).await;
+        until("the time that was reached is saved", || {
+            (0..2).all(|it| cluster.has_saved(it, REACHED_FILE))
+        })
+        .await;
         cluster.stop([2]).await;
         // It has now never heard the third clock.
         cluster.stop([0]).await;
@@ -61,12 +65,16 @@ async fn with_an_edge_down_a_wrong_wall_clock_is_outvoted_until_its_machine_rest
         assert!(all_know_the_time(&cluster));
 
         // Now only one does, which may have been paused, and then none. Each allows for both clocks.
-        for rebooted in [&[0][..], &[0, 1]] {
-            reboot_without_edge_2(&mut cluster, rebooted).await;
+        // A reboot keeps the time that was reached, and a new disk does not.
+        let (reboot, new_disk) = (&[MEMORY_FILE][..], &[MEMORY_FILE, REACHED_FILE][..]);
+        for (rebooted, lost) in
+            [(&[0][..], reboot), (&[0, 1], reboot), (&[0], new_disk), (&[0, 1], new_disk)]
+        {
+            reboot_without_edge_2(&mut cluster, rebooted, lost).await;
             for edge in [0, 1] {
                 let (earliest, latest) = cluster.edge(edge).wall_clock().into_inner();
                 let doubt = latest.duration_since(earliest).unwrap().as_secs();
-                if seconds < 0 && !rebooted.contains(&edge) {
+                if seconds < 0 && (lost == reboot || !rebooted.contains(&edge)) {
                     // It still knows a time that has been reached.
                     let soon = SystemTime::now() + Duration::from_secs(5);
                     assert!([began, earliest, latest, soon].is_sorted());

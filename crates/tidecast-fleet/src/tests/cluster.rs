@@ -19,7 +19,6 @@ use tidecast_wire::secret::Secret;
 use tokio::time::sleep;
 
 use super::relay::{Cuts, relay};
-use crate::wall_clock::{MEMORY_FILE, REACHED_FILE};
 use crate::{
     Archive, ArchiveId, COPY_FILE, Chain, Edit, Error, Fleet, Genesis, Inbox, Members, MemoryLimit,
     Position, Stamp, Standing,
@@ -185,11 +184,13 @@ impl Cluster {
         }
     }
 
-    /// Makes stopped edges' machines forget all that they knew of the time.
-    pub fn reboot(&self, edges: &[u16]) {
-        for file in [MEMORY_FILE, REACHED_FILE] {
-            edges.iter().for_each(|it| _ = fs::remove_file(self.configs[it].data_dir.join(file)));
-        }
+    /// Deletes a file of some stopped edges.
+    pub fn forget(&self, edges: &[u16], file: &str) {
+        edges.iter().for_each(|it| _ = fs::remove_file(self.configs[it].data_dir.join(file)));
+    }
+
+    pub fn has_saved(&self, edge: u16, file: &str) -> bool {
+        crate::number_file::read(&self.configs[&edge].data_dir.join(file)).unwrap_or(0) > 0
     }
 
     pub fn wipe(&self, edges: &[u16]) {
