@@ -153,12 +153,12 @@ fn a_fleet_goes_on_serving_beside_its_clones() {
     fleet.holds_for(60.0, |it| it.serves(0));
 }
 
-/// A known issue. A call to NFS that is 100 ms away takes 1 to 2 s.
+/// A known issue. A real start from NFS 100 ms away took 15 s, which is about 2 s for each call.
 #[test]
 #[should_panic(expected = "the start takes too long")]
 fn a_fleet_serves_10_s_after_a_power_cut_with_calls_as_slow_as_distant_nfs() {
     let mut fleet = fleet(3);
-    fleet.archive_latency = s(1.5);
+    fleet.archive_latency = s(2.0);
     (0..3).for_each(|index| fleet.restart(index));
     assert!(fleet.run_until(s(10.0), Cluster::is_settled), "the start takes too long");
 }
