@@ -11,6 +11,8 @@ A library's download drops its proof when it finishes, since its `Control` may b
 
 Asking for the proof only once a response had begun would have come too late for a token that expires within the next 10 s. An edge gives nothing away by this, as any holder of a good token could earn a proof with one request.
 
+**What failed.** The first version took two clients with one address and `User-Agent` for one, so the grace of one that read in ranges ended when the other finished. The tester of players showed that. Bytes now count as often as they went. What a whole copy leaves over may also be one client's retries, so it keeps the grace only if another range is asked for within 15 s. A twin that pauses for longer just then loses it.
+
 **Cost.** A gateway keeps up to 256 ranges for each of a token's last 16 unfinished clients. A client that takes only part of a title never counts as finished.
 
-**Tests.** `gateway-keeps-the-grace-of-a-finished-download.py` and `gateway-gives-a-second-client-no-grace.py`, which the tester saw fail, and the unit test of `readers.rs`.
+**Tests.** `gateway-keeps-the-grace-of-a-finished-download.py` and `gateway-gives-a-second-client-no-grace.py`, which the tester saw fail, and the unit tests of `readers.rs`.

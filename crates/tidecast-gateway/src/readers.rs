@@ -1,22 +1,41 @@
 //! Which clients are part-way through a title. Only while one is does their token have its key's grace.
+//!
+//! Clients behind one proxy look alike. So bytes that went twice may be a retry, or the start of a twin's
+//! copy, and only another request tells which.
 
 use std::ops::Range;
+use std::time::Duration;
+
+use tidecast_wire::time::Time;
 
 use crate::demand::ClientName;
 
 /// The clients that are remembered, and the separate ranges of each.
 const MAX_CLIENTS: usize = 16;
 const MAX_RANGES: usize = 256;
+/// How long a twin has to make that request, once the other has finished.
+const TWIN_RETURNS: Duration = Duration::from_secs(15);
 
 #[derive(Default)]
 pub(crate) struct Readers {
     responses: usize,
-    /// What each has been sent by responses that have ended, the latest client last.
-    unfinished: Vec<(ClientName, Vec<Range<u64>>)>,
+    /// The latest is last.
+    unfinished: Vec<Reader>,
+}
+
+struct Reader {
+    name: ClientName,
+    /// By responses that have ended, with each byte as often as it went.
+    sent: Vec<Range<u64>>,
+    /// Set if that is only what a whole copy left over.
+    until: Option<Time>,
 }
 
 impl Readers {
-    pub fn is_any_under_way(&self) -> bool {
+    pub fn is_any_under_way(&mut self, now: Time) -> bool {
+        if self.responses == 0 {
+            self.unfinished.retain(|it| it.until.is_none_or(|until| now < until));
+        }
         self.responses > 0 || !self.unfinished.is_empty()
     }
 
@@ -25,38 +44,69 @@ impl Readers {
     }
 
     /// A response has ended, having `sent` so much of a title of this length.
-    pub fn end(&mut self, client: &ClientName, mut sent: Vec<Range<u64>>, length: u64) {
+    pub fn end(&mut self, now: Time, client: &ClientName, mut sent: Vec<Range<u64>>, length: u64) {
         self.responses = self.responses.saturating_sub(1);
-        sent.extend(self.unfinished.extract_if(.., |it| it.0 == *client).flat_map(|it| it.1));
-        sent.sort_by_key(|range| range.start);
-        sent.dedup_by(|next, last| {
-            (next.start <= last.end).then(|| last.end = last.end.max(next.end)).is_some()
-        });
-        sent.truncate(MAX_RANGES);
-        if !sent.is_empty() {
-            self.unfinished.push((client.clone(), sent));
-        }
-        // Until then, a response that overlaps the others would pass for the start of another download.
+        // A whole copy continues nobody's.
+        let goes_on = sent.iter().any(|range| *range != (0..length));
+        let earlier = self.unfinished.extract_if(.., |it| it.name == *client).next();
+        let until = earlier.as_ref().and_then(|it| it.until).filter(|_| !goes_on);
+        sent.extend(earlier.into_iter().flat_map(|it| it.sent));
+        let copies = std::iter::from_fn(|| (!sent.is_empty()).then(|| take_copy(&mut sent)));
+        let sent = copies.flatten().take(MAX_RANGES).collect();
+        self.unfinished.push(Reader { name: client.clone(), sent, until });
+        // Until then, a response that overlaps the others would pass for a twin's next request.
         if self.responses == 0 {
-            self.unfinished.retain(|(_, sent)| sent[0] != (0..length));
+            for reader in &mut self.unfinished {
+                if reader.sent.extract_if(.., |range| *range == (0..length)).count() > 0 {
+                    reader.until.get_or_insert(now + TWIN_RETURNS);
+                }
+            }
         }
+        self.unfinished.retain(|it| !it.sent.is_empty());
         self.unfinished.drain(..self.unfinished.len().saturating_sub(MAX_CLIENTS));
     }
+}
+
+/// Takes each byte out of `ranges` once, and leaves those that were there more often.
+fn take_copy(ranges: &mut Vec<Range<u64>>) -> Vec<Range<u64>> {
+    let mut copy = std::mem::take(ranges);
+    copy.sort_by_key(|range| range.start);
+    copy.dedup_by(|next, last| {
+        ranges.extend(Some(next.start..next.end.min(last.end)).filter(|both| !both.is_empty()));
+        (next.start <= last.end).then(|| last.end = last.end.max(next.end)).is_some()
+    });
+    copy
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
+    /// Whether a title of 100 bytes is under way so many seconds after these hosts' pieces, which are 10 s apart.
+    fn is_under_way(pieces: &[(u8, Range<u64>)], seconds: u64) -> bool {
+        let (mut readers, mut now) = (Readers::default(), Time::default());
+        for (host, piece) in pieces.iter().cloned() {
+            now += Duration::from_secs(10);
+            readers.begin();
+            readers.end(now, &([10, 0, 0, host].into(), None), vec![piece], 100);
+        }
+        readers.is_any_under_way(now + Duration::from_secs(seconds))
+    }
+
     #[test]
     fn a_title_is_under_way_until_each_client_has_had_all_its_pieces() {
-        let mut readers = Readers::default();
         let pieces = [(1, 50..100), (2, 0..60), (1, 0..20), (1, 10..50), (2, 60..100)];
-        let after = pieces.map(|(host, piece)| {
-            readers.begin();
-            readers.end(&([10, 0, 0, host].into(), None), vec![piece], 100);
-            readers.is_any_under_way()
-        });
+        let after = [1, 2, 3, 4, 5].map(|count| is_under_way(&pieces[..count], 3600));
         assert_eq!(after, [true, true, true, true, false]);
+        assert!(!is_under_way(&[(1, 0..100)], 0));
+    }
+
+    #[test]
+    fn a_twin_that_goes_on_keeps_the_grace_and_whole_copies_do_not() {
+        let with = |last| [(1, 0..10), (1, 0..30), (1, 10..100), (1, last)];
+        assert!(is_under_way(&with(30..40)[..3], 14));
+        assert!(is_under_way(&with(30..40), 3600));
+        assert!(!is_under_way(&with(30..100), 0));
+        assert!(!is_under_way(&with(0..100), 5));
     }
 }

@@ -76,6 +76,7 @@ impl TitleTokens {
             Holder::Client(_) => Held::new(Tokens::new(""), ""),
         });
         held.used = now;
+        held.review_grace(now);
         held
     }
 
@@ -185,7 +186,6 @@ impl Held {
     fn new(tokens: Tokens, newest: &str) -> Self {
         let (changed, used, was_accepted, platform, filed, bearer, unjudged) = Default::default();
         let (newest, readers) = (token_mark(newest), Readers::default());
-        tokens.set_under_way(false);
         Self {
             tokens,
             newest,
@@ -202,17 +202,27 @@ impl Held {
 
     /// Gives a response the grace, unless it would be a new download by an expired token. Returns whether it did.
     pub fn begin_response(&mut self, now: Time) -> bool {
-        let may = self.readers.is_any_under_way() || self.tokens.expires() > Some(now);
+        let may = self.readers.is_any_under_way(now) || self.tokens.expires() > Some(now);
         if may {
             self.readers.begin();
-            self.tokens.set_under_way(true);
+            self.review_grace(now);
         }
         may
     }
 
-    pub fn end_response(&mut self, client: &ClientName, sent: Vec<Range<u64>>, length: u64) {
-        self.readers.end(client, sent, length);
-        self.tokens.set_under_way(self.readers.is_any_under_way());
+    pub fn end_response(
+        &mut self,
+        now: Time,
+        client: &ClientName,
+        sent: Vec<Range<u64>>,
+        length: u64,
+    ) {
+        self.readers.end(now, client, sent, length);
+        self.review_grace(now);
+    }
+
+    fn review_grace(&mut self, now: Time) {
+        self.tokens.set_under_way(self.readers.is_any_under_way(now));
     }
 
     fn renew(&mut self, now: Time, token: &str) -> bool {

@@ -43,7 +43,12 @@ impl Drop for Reading {
     fn drop(&mut self) {
         for access in &self.accesses {
             let mut all = lock(&self.names.fleet.tokens);
-            all.of(now(), access).end_response(&self.client, self.sent.clone(), self.title_length);
+            all.of(now(), access).end_response(
+                now(),
+                &self.client,
+                self.sent.clone(),
+                self.title_length,
+            );
         }
     }
 }
