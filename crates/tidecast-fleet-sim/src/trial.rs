@@ -184,7 +184,7 @@ impl Trial {
         match self.confirm_a_change() {
             Err(Breach::Stuck(_))
                 if matches!(self.kind, Kind::HarmedArchive | Kind::HarmedBoth)
-                    && self.cluster.needs_seeding(self.checks.last_confirmed()) =>
+                    && self.cluster.needs_seeding() =>
             {
                 let cluster = &mut self.cluster;
                 // If copies conflict, the operator must know which fleet has been taking the commands.

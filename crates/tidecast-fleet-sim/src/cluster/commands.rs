@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use rand::Rng;
 use tidecast_fleet::node::{Answer, Call, Input, Node};
-use tidecast_fleet::{Archive, ArchiveId, Chain, Edit, Error, FleetStatus, Outcome, Place, Stamp};
+use tidecast_fleet::{Archive, ArchiveId, Chain, Edit, Error, FleetStatus, Outcome, Stamp};
 
 use super::Cluster;
 use crate::store::MemoryStore;
@@ -68,12 +68,10 @@ impl Cluster {
         chain
     }
 
-    /// Whether the manual asks for `seed-archive`: the archive is lost, is from before a seeding, or contradicts the
-    /// copy with the last group. One that has only gone back needs no command.
-    pub(crate) fn needs_seeding(&self, confirmed: Place) -> bool {
-        let copies =
-            self.running().map(|it| self.node(it).chain()).filter(|it| it.contains(confirmed));
-        let copies = Vec::from_iter(copies.cloned());
+    /// Whether the manual asks for `seed-archive`: the copies differ, or the archive is lost, is from before a seeding
+    /// or contradicts the newest copy. One that has only gone back needs no command.
+    pub(crate) fn needs_seeding(&self) -> bool {
+        let copies = Vec::from_iter(self.running().map(|it| self.node(it).chain().clone()));
         let Ok(mut chain) = Chain::newest(&copies).cloned() else { return true };
         let archive = Archive::new(self.store.clone(), &self.key);
         let found = self.store.finish(archive.catch_up(&mut chain)).0.ok();
