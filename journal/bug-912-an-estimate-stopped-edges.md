@@ -10,6 +10,8 @@ Bans that returned after a seeding stopped every limited edge.
 **Fix.** The estimate now only refuses. An edge measures what it has left under each of its limits, and stops only if the next entries would not fit in that. It reads fewer of the archive's objects at once when it is short,
 and writes its copy in pieces of 4 MiB. Under a `ulimit` it still stops for a count of bans, since a later `publish` would otherwise abort it. That count has no margin, and is over twice what lists may bring.
 
+**What failed on the way.** The first version copied a migrated fleet's first entry of 130 MB before it measured, which brought back the abort of [bug 903](bug-903-small-edge-aborts-on-a-large-history.md). That bug's script found it.
+
 **What we did not do.** Holding back the bans that return would have kept the edges within the estimate, and let revoked consoles in.
 
 **Cost.** A limited edge reads its use of memory once for each 64 KiB of history. An edge that 0.5 had brought within 24 MiB of its `ulimit` does not start. Several seedings in a row can still pass the count.

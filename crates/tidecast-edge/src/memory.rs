@@ -5,7 +5,7 @@ use std::time::Duration;
 use std::{fs, thread};
 
 use rustix::process::{Resource, getrlimit};
-use tidecast_fleet::{MemoryLimit, SpareMemory};
+use tidecast_fleet::{MemoryLimit, SMALL_EDIT, SpareMemory};
 use tidecast_wire::catalogue::Catalogue;
 use tidecast_wire::ids::ConsoleId;
 use tidecast_wire::time::Time;
@@ -112,12 +112,13 @@ pub(crate) fn check_room(
     now: Time,
 ) -> Result<(), String> {
     let revoked = catalogue.revoked.len() as u64;
+    let is_list = consoles.iter().map(|it| it.as_str().len() as u64).sum::<u64>() > SMALL_EDIT;
     let limits = catalogue.edges.keys().filter_map(|&it| Some((stats.max_revoked(it, now)?, it)));
-    let Some((most, edge)) = limits.filter(|(most, _)| revoked <= *most).min() else {
+    let Some((most, edge)) = limits.filter(|(most, _)| is_list || revoked <= *most).min() else {
         return Ok(());
     };
     let new = consoles.iter().filter(|console| !catalogue.revoked.contains(*console)).count();
-    if revoked + new as u64 > most {
+    if new > 0 && revoked + new as u64 > most {
         return Err(format!(
             "the limit on edge {edge}'s memory leaves room for {most} revoked consoles, and these \
              would pass that. Raise the limit, and restart that edge"

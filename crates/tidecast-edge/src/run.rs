@@ -104,7 +104,6 @@ async fn serve(
     let memory = crate::memory::of_edge(config.threads);
     let (fleet, inbox) = Fleet::start_within(config, memory).await?;
     let stats = Arc::new(Stats::default());
-    stats.set_max_revoked(config.id, memory.and_then(|it| Some(it.most_borne? as u64)), None);
     traffic::load(&config.data_dir, &stats);
     tokio::spawn(traffic::keep_saved(config.data_dir.as_path().into(), stats.clone()));
     let most = memory.map_or(u64::MAX, |it| crate::memory::max_connections(it.spare, 0));
@@ -154,6 +153,8 @@ async fn serve(
     tokio::spawn(async move {
         let report = || EdgeReport::gather(&own_fleet, &store, &own_stats, false);
         until(|| shared.is_in_service() || report().health == Health::Voting).await;
+        // Only now, so that an edge which can't start under its limit holds up no list.
+        own_stats.set_max_revoked(edge, memory.map(|it| it.spare.most_borne() as u64), None);
         if shared.is_in_service() {
             tracing::info!(%edge, %address, "serving consoles");
         }

@@ -38,6 +38,11 @@ const DATA_BACKLOG: u64 = 64 << 10;
 const HELD_RETRANSMIT: Duration = Duration::from_millis(2500);
 /// The same on a swamped edge. Its next message is sure to go sooner, and shows any loss as well.
 const SWAMPED_RETRANSMIT: Duration = Duration::from_secs(30);
+/// An answer to a complaint may go beyond the congestion window this often. On a link that loses most packets, the
+/// window alone allows too few tries for one to get through in time.
+const URGENT_GAP: Duration = Duration::from_millis(50);
+/// Behind a longer round trip, such tries only crowd the queue.
+const URGENT_ROUND_TRIP: Duration = Duration::from_millis(1500);
 
 /// A connection to or from a console.
 pub struct Connection {
@@ -62,6 +67,8 @@ pub struct Connection {
     /// When the edge next asks for an acknowledgement of its data, unless a packet comes first.
     ping_at: Option<Time>,
     pacing: Pacing,
+    /// Whether an urgent message waits, and when one may next go beyond the window.
+    urgent: (bool, Time),
     control: Stream,
     data: Stream,
     control_out: Vec<u8>,
@@ -106,6 +113,7 @@ impl Connection {
             data_next: Vec::new(),
             ping_at: None,
             pacing: Pacing::default(),
+            urgent: Default::default(),
             blocked: false,
             sent_bytes: 0,
             acknowledged_bytes: 0,
@@ -297,6 +305,7 @@ impl Connection {
         self.dirty = true;
         if urgent {
             self.last_flight.want();
+            self.urgent.0 = true;
             let mut datagram = Vec::new();
             encode(&mut datagram);
             let bytes = datagram.len() + PACKET_BYTES;
@@ -384,14 +393,24 @@ impl Connection {
         // A console's budget for retries admits one packet at a time, and QUIC repeats in pairs.
         let most = if self.quic.side() == Side::Client { 1 } else { MAX_BATCH };
         let is_bare = self.has_bare_path();
-        let paced_bps = rate_bps.filter(|_| !is_bare);
+        // A tunnel loses nothing, so more packets would only lengthen its queue.
+        let is_urgent = self.urgent.0
+            && now >= self.urgent.1
+            && rate_bps.is_some()
+            && self.max_window.is_none()
+            && self.quic.rtt() < URGENT_ROUND_TRIP;
+        let most = if is_urgent { 1 } else { most };
+        let paced_bps = rate_bps.filter(|_| !is_bare && !is_urgent);
         let batch = paced_bps.map_or(Ok(most), |rate_bps| self.pacing.batch(now, rate_bps, mtu));
         if let (Some(_), Ok(datagrams)) = (paced_bps, batch) {
             side_channel.pace(datagrams as u64 * u64::from(mtu));
         }
         let time = clock::instant(now);
         let poll = |batch| self.quic.poll_transmit(time, batch, buffer);
-        let Some(sent) = batch.ok().and_then(poll) else {
+        side_channel.set_urgent(is_urgent);
+        let sent = batch.ok().and_then(poll);
+        side_channel.set_urgent(false);
+        let Some(sent) = sent else {
             self.path.1 = false;
             let timer = self.quic.poll_timeout().map(|timer| {
                 self.ack_wait.timer(clock::time(timer), self.quic.rtt()).max(self.ack_hold.until())
@@ -413,6 +432,7 @@ impl Connection {
             (self.dirty, self.deadline) = (false, deadlines.into_iter().flatten().min());
             return None;
         };
+        self.urgent = (false, if is_urgent { now + URGENT_GAP } else { self.urgent.1 });
         if let Some(rate_bps) = rate_bps {
             self.pacing.on_sent(now, rate_bps, sent.size);
         }

@@ -95,6 +95,8 @@ pub struct DownloadState {
     is_ipv6: bool,
     /// An edge that the console has been invited to move to, until it is dialled.
     pub(crate) home_edge: Option<SocketAddr>,
+    /// Whether it can get no place at an edge for now, and so no blocks.
+    pub(crate) has_only_pass: bool,
     started: Time,
     last_run: Time,
     /// When the first channel packet since then came off the line.
@@ -140,6 +142,7 @@ impl DownloadState {
             announce: None,
             is_ipv6: false,
             home_edge: None,
+            has_only_pass: false,
             started: now,
             last_run: now,
             batch_began: None,
@@ -520,6 +523,7 @@ impl DownloadState {
         };
         let waited = self.waited(now);
         let (transfer, outbox) = (self.transfer.as_mut()?, &mut self.outbox);
+        transfer.ledger.do_without_unicast(self.has_only_pass && !has_relay);
         if let Some(began) = self.batch_began.take() {
             transfer.membership.read_delay.note_batch(now - began);
         }

@@ -1,5 +1,5 @@
-//! A member's key pass, for which any edge gives its next key, or the keys of another channel of
-//! its title, in one datagram and with no connection.
+//! A member's key pass, for which any edge gives its next key, the keys of another channel of
+//! its title or a piece of its hash list, in one datagram and with no connection.
 //!
 //! A pass is its [`Terms`], sealed under a key that follows from an epoch's secret. That is on no
 //! disk, and is forgotten within a minute. The pass crosses the network in the clear, so it comes
@@ -11,7 +11,9 @@
 //! Many edges seal under one key and share no counter, so the cipher is AES-256-GCM-SIV
 //! (RFC 8452). With a fixed nonce it shows only whether two texts are the same.
 
-use aws_lc_rs::aead::{AES_256_GCM_SIV, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
+use aws_lc_rs::aead::{
+    AES_256_GCM_SIV, Aad, LessSafeKey, MAX_TAG_LEN, NONCE_LEN, Nonce, UnboundKey,
+};
 use minicbor::{Decode, Encode};
 
 use crate::catalogue::{Catalogue, Epoch};
@@ -29,6 +31,8 @@ const ANSWER: &[u8] = b"\xc0\x1a\x1a\x1a\x1a\0\0k!";
 const BODY_BYTES: usize = 320;
 /// The same for a join, whose answer announces the channel and has up to three keys.
 const JOIN_BODY_BYTES: usize = 720;
+/// A whole request for hashes has this many bytes, which is just short of a handshake's.
+const HASHES_REQUEST_BYTES: usize = 1190;
 /// Passes are renewed for this many epochs after the last that came over a connection.
 pub const RENEWALS: u64 = 60;
 
@@ -92,6 +96,16 @@ pub struct Ask {
     /// The channel.
     #[n(2)]
     pub channel: ChannelIndex,
+    /// The first span whose hash it lacks, if it asks for those and for no key.
+    #[n(3)]
+    pub hashes_from: Option<u32>,
+}
+
+impl Ask {
+    /// Asks for a piece of the hash list. An edge of 0.5 has no later key than this names, and answers as to a probe.
+    pub fn for_hashes(from: u32) -> Self {
+        Self { has: Some(u64::MAX), layers: 0, channel: 0, hashes_from: Some(from) }
+    }
 }
 
 /// A request that the holder of a true pass has made. Whether its terms still stand is not yet known.
@@ -125,7 +139,12 @@ impl KeyPass {
         let (mut head, mut body) = (REQUEST.to_vec(), Vec::new());
         varint::put_prefixed(&mut head, &self.sealed);
         tagged::put(&mut body, &ask);
-        body.resize(if ask.has.is_some() { BODY_BYTES } else { JOIN_BODY_BYTES }, 0);
+        let padded = match (ask.hashes_from, ask.has) {
+            (Some(_), _) => HASHES_REQUEST_BYTES.saturating_sub(head.len() + MAX_TAG_LEN),
+            (None, Some(_)) => BODY_BYTES,
+            (None, None) => JOIN_BODY_BYTES,
+        };
+        body.resize(padded, 0);
         seal(&self.secret, head, &body)
     }
 
@@ -162,6 +181,11 @@ impl Reply {
     /// A number that is the same whenever one pass is shown, and that no onlooker can tell.
     pub fn mark(&self) -> u64 {
         u64::from_le_bytes(*self.secret.expose().first_chunk().expect("it has 32 bytes"))
+    }
+
+    /// How many bytes of messages the answer may have.
+    pub fn room(&self) -> usize {
+        self.request_bytes - ANSWER.len() - MAX_TAG_LEN
     }
 
     /// The datagram with these encoded messages, unless it would be longer than the request.
@@ -214,7 +238,7 @@ fn open(key: &Secret, sealed: &[u8], head_len: usize) -> Option<Vec<u8>> {
 mod tests {
     use super::*;
 
-    const ASK: Ask = Ask { has: Some(5), layers: 3, channel: 0 };
+    const ASK: Ask = Ask { has: Some(5), layers: 3, channel: 0, hashes_from: None };
 
     fn with_epoch(sequence: u64, secret: u8) -> Catalogue {
         let (start, end) = Default::default();

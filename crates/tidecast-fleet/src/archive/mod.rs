@@ -23,7 +23,7 @@ use tidecast_trust::ArchiveKey;
 pub use self::following::Following;
 use crate::history::chain::{BadEntry, Chain, page};
 use crate::history::entry::{ArchiveId, Place, entry_name};
-use crate::history::memory::MemoryLimit;
+use crate::history::memory::{MemoryLimit, fits};
 use crate::history::seal::{Flaw, Seal};
 
 /// Objects that are read or written at once.
@@ -444,6 +444,12 @@ impl Archive {
 
     async fn get_all(&self, slots: Vec<u64>, fetched: &Fetched) -> Result<Entries, ArchiveError> {
         let get = async |slot| match self.get(&entry_name(slot), fetched).await? {
+            // A first entry can be far larger than a batch, and is copied to be opened.
+            Some(sealed)
+                if sealed.len() > BATCH_BYTES && !fits(self.memory, sealed.len() as u64) =>
+            {
+                Err(BadEntry { slot, flaw: Flaw::NoRoom }.into())
+            }
             Some(sealed) => Ok(self.unpack(slot, sealed)),
             None => Err(ArchiveError::from(BadEntry { slot, flaw: Flaw::Missing })),
         };

@@ -8,6 +8,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::codec;
 
+/// An edit of up to this many bytes may use the margins, so that the operator can still ban and make room.
+pub const SMALL_EDIT: u64 = 4096;
 /// The least memory in which an edge runs has room for so many revoked consoles, and each further one needs so many bytes.
 const REVOKED: (u64, u64) = (20_000, 1000);
 /// The same with no margin.

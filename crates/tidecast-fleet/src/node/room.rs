@@ -9,13 +9,11 @@ use super::state::Node;
 use crate::archive::ArchiveError;
 use crate::error::{Rejection, edge_list};
 use crate::history::chain::BadEntry;
-use crate::history::memory::{SpareMemory, footprint};
+use crate::history::memory::{SMALL_EDIT, SpareMemory, footprint};
 use crate::history::seal::Flaw;
 use crate::history::state::State;
 use crate::limits::MAX_REVOKED;
 
-/// An edit of up to this many bytes may use the margins, so that the operator can still ban and make room.
-const SMALL_EDIT: u64 = 4096;
 /// A larger one must leave room on a disk for so many more like it, or else so many bytes.
 const LEFT_ON_DISK: (u64, u64) = (64, 8 << 20);
 /// An edge that has been silent for less may only be busy or restarting, so its room still counts.

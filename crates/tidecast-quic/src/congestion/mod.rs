@@ -11,7 +11,7 @@ mod silence;
 
 use std::any::Any;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use quinn_proto::RttEstimator;
@@ -47,6 +47,8 @@ pub(crate) struct SideChannel {
     max_window: AtomicU64,
     /// The bytes that the connection's own pacing lets go now, or zero.
     batch: AtomicU64,
+    /// Whether the next packet may go though the window is full.
+    is_urgent: AtomicBool,
     /// Bytes since they were last taken.
     acknowledged: AtomicU64,
     lost: AtomicU64,
@@ -59,6 +61,13 @@ impl SideChannel {
         self.now.store(now.0.as_nanos() as u64, Relaxed);
         self.next_extra.store(0, Relaxed);
         self.pace(0);
+    }
+
+    /// Says whether the next packet may go though the window is full.
+    pub fn set_urgent(&self, is_urgent: bool) {
+        if self.is_urgent.swap(is_urgent, Relaxed) != is_urgent {
+            self.window.store(0, Relaxed);
+        }
     }
 
     /// Says that the next transmission is paced already, and has at most so many bytes.
@@ -180,7 +189,9 @@ impl congestion::Controller for Controller {
             most => (usual + extra * self.mtu).min(most.max(LEAST_PACKETS * self.mtu + 1)),
         };
         let batch = self.side_channel.batch.load(Relaxed);
-        let window = if batch > 0 && self.in_flight + batch < window { UNPACED } else { window };
+        let may_go = batch > 0 && self.in_flight + batch < window;
+        let window =
+            if may_go || self.side_channel.is_urgent.load(Relaxed) { UNPACED } else { window };
         self.side_channel.window.store(window, Relaxed);
         window
     }

@@ -96,6 +96,11 @@ impl Fetches {
         self.last_piece
     }
 
+    pub fn first_lacking_hash(&self) -> Option<u32> {
+        let Hashes::Partial(bytes, _) = &self.hashes else { return None };
+        Some((bytes.len() / size_of::<Node>()) as u32)
+    }
+
     pub fn has_hashes(&self) -> bool {
         matches!(self.hashes, Hashes::Whole)
     }

@@ -61,6 +61,7 @@ pub(crate) struct Ledger {
     changed: BTreeMap<Generation, Vec<BlockIndex>>,
     /// Generations whose rest channels are no longer expected to bring.
     left_to_unicast: BTreeSet<Generation>,
+    lacks_unicast: bool,
     ignores_rows: bool,
     #[cfg(feature = "summaries")]
     pub uncounted: Vec<crate::summary::PacketRun>,
@@ -108,6 +109,7 @@ impl Ledger {
             answers: Vec::new(),
             changed: BTreeMap::new(),
             left_to_unicast: BTreeSet::new(),
+            lacks_unicast: false,
             ignores_rows: false,
             #[cfg(feature = "summaries")]
             uncounted: Vec::new(),
@@ -143,7 +145,8 @@ impl Ledger {
     /// The rows that channels are to bring of each generation.
     pub fn needs_from_channels(&self) -> Vec<u32> {
         let mut needs = Vec::from_iter(self.generations.iter().map(|count| count.needed));
-        self.left_to_unicast().for_each(|generation| needs[generation as usize] = 0);
+        let left = self.left_to_unicast().filter(|_| !self.lacks_unicast);
+        left.for_each(|generation| needs[generation as usize] = 0);
         needs
     }
 
@@ -152,7 +155,9 @@ impl Ledger {
         if let Some((_, answer)) = self.answers.iter().find(|(asked, _)| asked == generations) {
             return *answer;
         }
-        let by_channel = generations.clone().filter(|it| !self.left_to_unicast.contains(it));
+        let by_channel = generations
+            .clone()
+            .filter(|it| self.lacks_unicast || !self.left_to_unicast.contains(it));
         let mut answer = Need::default();
         for rows in by_channel.map(|it| self.needed(it)).filter(|rows| *rows > 0) {
             let bytes = rows as usize * ROW_BYTES;
@@ -169,6 +174,13 @@ impl Ledger {
     pub fn ignore_rows(&mut self, ignores: bool) {
         self.ignores_rows = ignores;
         (0..self.coding.generations()).for_each(|generation| self.review(generation));
+    }
+
+    /// Has channels bring even what was left to unicast, for as long as the console `lacks` that.
+    pub fn do_without_unicast(&mut self, lacks: bool) {
+        if std::mem::replace(&mut self.lacks_unicast, lacks) != lacks {
+            self.answers.clear();
+        }
     }
 
     pub fn leave_to_unicast(&mut self, generations: &Range<Generation>) {

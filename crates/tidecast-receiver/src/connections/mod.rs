@@ -21,7 +21,7 @@ use tidecast_wire::time::Time;
 use self::dialer::OVERLOADED_GRACE;
 pub use self::dialer::{Call, Dialer, Need, Pace};
 use self::lookups::Lookups;
-use self::pass_holder::PassHolder;
+use self::pass_holder::{Answer, PassHolder};
 pub use self::retries::Retries;
 use crate::download::DownloadState;
 use crate::event::{Event, Wait};
@@ -130,7 +130,7 @@ impl Connections {
     pub fn handle_datagram(&mut self, arrived: Time, from: SocketAddr, datagram: &[u8]) -> bool {
         self.retries.new_since = None;
         if key_pass::is_answer(datagram) {
-            if self.pass_holder.hear(from, datagram) {
+            if self.pass_holder.hear(from, datagram) == Some(Answer::KeysOrRefusal) {
                 self.dialer.answered_pass(arrived, from);
             }
             return false;
@@ -335,6 +335,14 @@ impl Connections {
         let is_late = !held && unanswered_since.is_some_and(|since| now - since >= SHORT_PATIENCE);
         if let Some((edge, request)) =
             self.pass_holder.show(now, download.pass_request(), is_late, &mut self.dialer)
+        {
+            self.endpoint.send_bare(edge, request);
+        }
+        download.has_only_pass =
+            need.is_some() && (self.pass_holder.is_renewed() || self.dialer.is_queueing());
+        let from = download.hashes_to_ask_for();
+        if let Some((edge, request)) =
+            self.pass_holder.ask_for_hashes((now, self.line_delay), from, &self.dialer)
         {
             self.endpoint.send_bare(edge, request);
         }

@@ -9,10 +9,11 @@ use std::ops::Range;
 use std::time::Duration;
 
 use tidecast_wire::key_pass::{Ask, KeyPass};
+use tidecast_wire::message::{MAX_NOTICE_LEN, ToConsole};
 use tidecast_wire::time::Time;
 
 use super::Dialer;
-use crate::stall::PATIENCE;
+use crate::stall::{PATIENCE, STALL};
 
 /// It begins this long before its keys end, which is after its own edge would have sent the next.
 const FIRST_LEAD: Range<Duration> = Duration::from_millis(3500)..Duration::from_millis(5000);
@@ -22,13 +23,26 @@ const LATER_LEAD: Range<Duration> = Duration::from_millis(4000)..Duration::from_
 const LAST_LEAD: Duration = Duration::from_millis(500);
 /// In a small fleet it tries this often all the same, in case datagrams are lost.
 const FEWEST_TRIES: usize = 5;
+/// The gap before it asks for more of the hash list, which edges allow beside its keys. It doubles with each request
+/// that has no answer, up to so many times.
+const HASHES_GAP: (Duration, u32) = (Duration::from_millis(300), 3);
+/// So many such requests outlast a pass.
+const MOST_UNANSWERED: u32 = 20;
+
+/// What an answer to a pass has brought.
+#[derive(PartialEq)]
+pub(super) enum Answer {
+    Hashes,
+    KeysOrRefusal,
+}
 
 pub(super) struct PassHolder {
     pass: Option<KeyPass>,
     /// Its place in a crowd, from 0 to 1.
     turn: f64,
-    /// Whether the pass came in answer to another.
+    /// Whether the pass came in answer to another, and whether the next one does.
     is_renewed: bool,
+    is_answered: bool,
     /// The last edge that answered a pass or a probe, which is asked first.
     live_edge: Option<SocketAddr>,
     /// Whether that answer has just ended an outage.
@@ -43,6 +57,9 @@ pub(super) struct PassHolder {
     /// When the keys end of the channel that it is on, or was last on.
     keys_end: Time,
     due: Option<Time>,
+    /// When it last asked for hashes, and how many of those requests in a row have had no answer.
+    asked_for_hashes: (Time, u32),
+    next_for_hashes: usize,
     /// The messages of an answer, until the download has them.
     answer: Option<Vec<u8>>,
 }
@@ -56,6 +73,7 @@ impl PassHolder {
             turn,
             is_renewed,
             live_edge,
+            is_answered: false,
             is_back: false,
             asked_for_sources: 0,
             next_edge,
@@ -63,23 +81,31 @@ impl PassHolder {
             joining_since: None,
             keys_end: Time::default(),
             due,
+            asked_for_hashes: Default::default(),
+            next_for_hashes: 0,
             answer,
         }
     }
 
     pub fn keep(&mut self, pass: KeyPass) {
-        // An answer uses up its pass, so one that replaces another has come over a connection.
-        self.is_renewed &= self.pass.replace(pass).is_none();
+        (self.pass, self.is_renewed) = (Some(pass), std::mem::take(&mut self.is_answered));
+        self.asked_for_hashes.1 = self.asked_for_hashes.1.min(HASHES_GAP.1);
     }
 
-    /// Takes in a datagram that starts like an answer, and returns whether it is one.
-    pub fn hear(&mut self, from: SocketAddr, datagram: &[u8]) -> bool {
-        let Some(messages) = self.pass.as_ref().and_then(|it| it.open_answer(datagram)) else {
-            return false;
+    /// Takes in a datagram that starts like an answer.
+    pub fn hear(&mut self, from: SocketAddr, datagram: &[u8]) -> Option<Answer> {
+        let messages = self.pass.as_ref()?.open_answer(datagram)?;
+        let answer = match ToConsole::decode(&mut &messages[..], MAX_NOTICE_LEN) {
+            Ok(Some(ToConsole::Hashes { .. })) => Answer::Hashes,
+            _ => Answer::KeysOrRefusal,
         };
-        (self.pass, self.is_renewed, self.joining_since) = (None, true, None);
-        (self.answer, self.live_edge) = (Some(messages), Some(from));
-        true
+        match answer {
+            // A key that follows in the same batch takes its place.
+            Answer::Hashes => self.asked_for_hashes.1 = 0,
+            Answer::KeysOrRefusal => (self.pass, self.joining_since) = (None, None),
+        }
+        (self.answer, self.live_edge, self.is_answered) = (Some(messages), Some(from), true);
+        Some(answer)
     }
 
     pub fn hear_probe_answer(&mut self, from: SocketAddr, ends_outage: bool) {
@@ -143,6 +169,37 @@ impl PassHolder {
         let (pass, has) = self.pass.as_ref().zip(ask.has)?;
         (std::mem::replace(&mut self.asked_for_sources, has) != has)
             .then(|| pass.request(Ask { has: Some(has.saturating_sub(1)), ..ask }))
+    }
+
+    /// The request for the hash list from a span on, if one is due. A slow line adds its `line_delay` to each gap.
+    pub fn ask_for_hashes(
+        &mut self,
+        (now, line_delay): (Time, Duration),
+        from: Option<u32>,
+        dialer: &Dialer,
+    ) -> Option<(SocketAddr, Vec<u8>)> {
+        let Some(from) = from.filter(|_| !dialer.is_outage()) else {
+            // Most of a crowd soon has connections again, and is left the time for that.
+            self.asked_for_hashes.0 = now + STALL.mul_f64(1.0 + self.turn);
+            return None;
+        };
+        let (pass, (last, unanswered)) = (self.pass.as_ref()?, self.asked_for_hashes);
+        let gap = HASHES_GAP.0.max(line_delay) * (1 << unanswered.min(HASHES_GAP.1));
+        if now < last + gap || unanswered >= MOST_UNANSWERED {
+            return None;
+        }
+        let live = dialer.edges().find(|edge| unanswered == 0 && self.live_edge == Some(*edge));
+        let edge = live.or_else(|| {
+            self.next_for_hashes += 1;
+            dialer.edges().nth(self.next_for_hashes.checked_rem(dialer.edges().len())?)
+        })?;
+        self.asked_for_hashes = (now, unanswered + 1);
+        Some((edge, pass.request(Ask::for_hashes(from))))
+    }
+
+    /// Whether its last answer came for a pass, and not over a connection.
+    pub fn is_renewed(&self) -> bool {
+        self.is_renewed
     }
 
     pub fn deadline(&self) -> Option<Time> {

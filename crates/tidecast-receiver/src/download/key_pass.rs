@@ -18,7 +18,18 @@ impl DownloadState {
             Some(channel) => (channel.index, Some(channel.last_sequence()?)),
             None => (membership.next_channel()?, None),
         };
-        Some((Ask { has, layers: *layers_in_reach, channel }, membership.keys_end()))
+        Some((
+            Ask { has, layers: *layers_in_reach, channel, hashes_from: None },
+            membership.keys_end(),
+        ))
+    }
+
+    /// The first span whose hash it lacks, if it has rows to prove and only its pass to get that with.
+    pub(crate) fn hashes_to_ask_for(&self) -> Option<u32> {
+        let may_ask = self.has_only_pass && !self.finished && !self.token.is_awaited();
+        let Transfer { ledger, fetches, .. } =
+            self.transfer.as_ref().filter(|_| may_ask && self.cap_bps != Some(0))?;
+        fetches.first_lacking_hash().filter(|_| ledger.received_bytes() > ledger.proven_bytes())
     }
 
     /// Whether its channel is silent, with no sign that a jammed link is to blame.

@@ -136,8 +136,12 @@ pub(super) fn verdict<'a>(
         let [carried, queue_ms, held_kbps] = means.map(|mean| troubled * u64::from(mean));
         sum.add(Branch(it.branch), [all, calm, troubled, carried, queue_ms, held_kbps], 1);
     }
+    // A home's other downloads only wait their turn, but a link's other witnesses are other homes.
+    let is_troubled = |it: &BranchEvidence| {
+        it.troubled > it.calm && (is_access || it.troubled >= it.all.div_ceil(2))
+    };
     let (mut troubled, rest): (Vec<_>, Vec<_>) =
-        sum.evidence().branches.into_iter().partition(|it| it.troubled > it.calm);
+        sum.evidence().branches.into_iter().partition(is_troubled);
     let calm = rest.iter().filter(|it| it.calm > 0).count();
     let needed = FEWEST_BRANCHES.max(rest.len() + 1).max(calm * if is_access { 2 } else { 9 });
     if troubled.len() < needed {
@@ -215,6 +219,19 @@ mod tests {
         assert!(judge(true, 1, &[(5, trouble(1, 30, 10)), (5, CALM)]).is_none());
         assert!(judge(true, 1, &[(4, trouble(1, 30, 10)), (6, UNSURE)]).is_none());
         assert!(judge(true, 1, &[(3, CALM), (7, trouble(800, 30, 10))]).is_some());
+    }
+
+    #[test]
+    fn one_home_on_each_link_does_not_speak_for_neighbours_that_are_unsure() {
+        let is_full = |troubled| {
+            let mut witnesses = Witnesses::default();
+            for link in (0..4).map(Branch) {
+                witnesses.change(trouble(1, 30, 10), link, troubled);
+                witnesses.change(UNSURE, link, 8 - troubled);
+            }
+            verdict([witnesses.evidence()].iter(), false).is_some()
+        };
+        assert_eq!([1, 3, 5].map(is_full), [false, false, true]);
     }
 
     #[test]

@@ -200,7 +200,7 @@ impl<S: Service> Server<S> {
             self.route(arrived, (from, &datagram), true, host);
         }
         for (from, datagram) in std::mem::take(&mut self.passes) {
-            match self.answer_pass(moment, (from, &datagram), host) {
+            match self.answer_pass(moment, (from, &datagram), blocks, host) {
                 Some(has_key) => self.shared.stats.keys_by_pass.add(has_key.into()),
                 // A console that is looking for an edge shows its pass in place of a probe.
                 None => self.route(moment.now, (from, PROBE), true, host),
@@ -320,6 +320,7 @@ impl<S: Service> Server<S> {
         &mut self,
         moment: Moment<'_>,
         (from, datagram): (SocketAddr, &[u8]),
+        blocks: &mut dyn Blocks,
         host: &mut dyn Host,
     ) -> Option<bool> {
         let request = KeyRequest::open(datagram, moment.catalogue)?;
@@ -327,9 +328,10 @@ impl<S: Service> Server<S> {
         let answer = sessions.answer_pass(
             moment,
             (from.ip(), &request),
+            blocks,
             &Hosted { table, host, control_bytes },
         )?;
-        let has_key = answer.is_ok();
+        let has_key = answer.is_ok() && request.ask.hashes_from.is_none();
         let messages = answer.unwrap_or_else(|reason| {
             let (retry_after, edges, mut message) = Default::default();
             ToConsole::Own(Notice::Refused { reason, retry_after, edges }).encode(&mut message);

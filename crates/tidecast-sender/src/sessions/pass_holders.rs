@@ -4,21 +4,30 @@ use std::collections::BTreeMap;
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::net::IpAddr;
 use std::sync::Arc;
+use std::task::Poll;
+use std::time::Duration;
 
 use tidecast_wire::catalogue::{LayerIndex, Stack, Title};
+use tidecast_wire::code::HashList;
 use tidecast_wire::ids::{ChannelIndex, Name};
 use tidecast_wire::pacer::Pacer;
 use tidecast_wire::time::Time;
 use tidecast_wire::title_id::TitleId;
 
+use crate::base::blocks::{Blocks, Read};
 use crate::base::tuning::{PASS_COST, PASS_PACERS, SWEEP};
 use crate::channels::shared::SharedState;
 use crate::links::{Attachment, Claim, LinkTable, Needs};
+
+/// A hash list that nobody has asked for in this long is let go.
+const LIST_KEPT: Duration = Duration::from_secs(30);
 
 /// It does not grow with their number.
 pub(super) struct PassHolders {
     /// By title, channel, layers and link, and whether they are on the added IPv6 stack.
     groups: BTreeMap<(TitleId, ChannelIndex, LayerIndex, Name, bool), Group>,
+    /// The hash lists that holders are fetching, and when each was last asked for.
+    hash_lists: BTreeMap<TitleId, (Read<Arc<HashList>>, Time)>,
     next_review: Time,
     pacers: Vec<Pacer>,
     /// Makes passes that share a pacer here unlikely to share one at another edge.
@@ -79,8 +88,8 @@ impl Group {
 
 impl PassHolders {
     pub fn new(seed: u64) -> Self {
-        let (groups, next_review, pacers) = Default::default();
-        Self { groups, next_review, pacers, salt: seed }
+        let (groups, hash_lists, next_review, pacers) = Default::default();
+        Self { groups, hash_lists, next_review, pacers, salt: seed }
     }
 
     /// Stops counting holders whose keys have run out, and keeps the others to what their links allow.
@@ -89,6 +98,7 @@ impl PassHolders {
             return;
         }
         self.next_review = now + SWEEP;
+        self.hash_lists.retain(|_, (_, asked)| now - *asked < LIST_KEPT);
         for (_, mut group) in self.groups.extract_if(.., |_, it| it.until <= now) {
             group.set_layers(None, shared);
             shared.demand().title(&group.wish.title).receivers -= 1;
@@ -116,8 +126,26 @@ impl PassHolders {
         &group.attachment
     }
 
-    /// Each home has its own allowance, or an onlooker's copies could use up the holder's.
-    pub fn afford(&mut self, now: Time, mark: u64, from: IpAddr) -> bool {
+    /// A title's hash list, once it has been read.
+    pub fn hash_list(
+        &mut self,
+        now: Time,
+        title: &Title,
+        blocks: &mut dyn Blocks,
+    ) -> Option<Arc<HashList>> {
+        let begun = self.hash_lists.remove(&title.id());
+        let read = begun.map_or_else(|| blocks.read_hashes(&title.layout), |(read, _)| read);
+        let list = match read.poll() {
+            Poll::Ready(list) => Some(list?.clone()),
+            Poll::Pending => None,
+        };
+        self.hash_lists.insert(title.id(), (read, now));
+        list
+    }
+
+    /// Each home has its own allowance, or an onlooker's copies could use up the holder's. A request that `can_wait`
+    /// leaves half of it for keys.
+    pub fn afford(&mut self, now: Time, (mark, from): (u64, IpAddr), can_wait: bool) -> bool {
         self.pacers.resize(PASS_PACERS, Pacer::default());
         let mut digest = DefaultHasher::new();
         let home = match from.to_canonical() {
@@ -126,6 +154,8 @@ impl PassHolders {
         };
         (self.salt, mark, home).hash(&mut digest);
         let index = digest.finish() as usize % PASS_PACERS;
-        self.pacers[index].try_spend(now, PASS_COST.0, PASS_COST.1)
+        let pacer = &mut self.pacers[index];
+        (!can_wait || pacer.free_at() <= now - PASS_COST.1 / 2)
+            && pacer.try_spend(now, PASS_COST.0, PASS_COST.1)
     }
 }

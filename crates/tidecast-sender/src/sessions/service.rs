@@ -35,6 +35,7 @@ pub trait Service {
         &mut self,
         _: Moment<'_>,
         _: (IpAddr, &KeyRequest),
+        _: &mut dyn Blocks,
         _: &dyn Connections,
     ) -> Option<Result<Vec<u8>, Refusal>> {
         None
@@ -101,9 +102,10 @@ impl Service for SessionTable {
         &mut self,
         moment: Moment<'_>,
         request: (IpAddr, &KeyRequest),
+        blocks: &mut dyn Blocks,
         connections: &dyn Connections,
     ) -> Option<Result<Vec<u8>, Refusal>> {
-        self.answer_pass(moment, request, connections)
+        self.answer_pass(moment, request, blocks, connections)
     }
 
     fn connect(&mut self, now: Time, session_id: SessionId) {

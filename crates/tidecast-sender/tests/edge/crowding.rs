@@ -171,3 +171,12 @@ fn a_liar_that_confirms_a_cut_does_not_keep_an_honest_trial_from_ending_it() {
     fleet.run(1200);
     assert_eq!(told(&fleet, 3).open(0), LayerSet::first(3));
 }
+
+/// A known issue. The same reports come from a full link on which two homes lie.
+#[test]
+#[should_panic(expected = "node-0")]
+fn most_of_a_links_homes_cannot_cut_it_by_lying() {
+    let mut fleet = fleet();
+    testify(&mut fleet, 2, |console| queue_if(console < 6, 1));
+    assert_eq!(cut_links(&fleet), [""; 0]);
+}

@@ -53,7 +53,7 @@ impl Orphan {
         Self {
             shard,
             pass: first.transcript.key_pass.unwrap(),
-            ask: Ask { has: Some(2), layers: 1, channel: 0 },
+            ask: Ask { has: Some(2), layers: 1, channel: 0, hashes_from: None },
             home: HOME,
             refusal: None,
             told_open: None,
@@ -71,6 +71,7 @@ impl Orphan {
         let answer = session_tables[0].answer_pass(
             moment(edge.now, &edge.catalogue),
             (self.home, &request),
+            &mut edge.store,
             transcript,
         )?;
         let answer = answer.inspect_err(|reason| self.refusal = Some(*reason)).ok()?;
@@ -155,7 +156,8 @@ fn copies_of_a_request_get_few_answers_and_leave_its_holder_its_own() {
     let copy = orphan.request();
     let copy = (IpAddr::from([192, 0, 2, 1]), &copy);
     let TestShard { edge, session_tables: [table, _], transcript, .. } = &mut orphan.shard;
-    let answer = |_| table.answer_pass(moment(edge.now, &edge.catalogue), copy, transcript);
+    let answer =
+        |_| table.answer_pass(moment(edge.now, &edge.catalogue), copy, &mut edge.store, transcript);
     assert_eq!((0..100).filter_map(answer).count(), 5);
     assert_eq!([orphan.show(), orphan.show()], [Some(3), Some(4)]);
 }

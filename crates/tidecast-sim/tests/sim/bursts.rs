@@ -61,16 +61,28 @@ fn a_lone_edge_that_returns_is_found_in_time_through_bursts() {
     }
 }
 
-/// A known issue: one console's seven probes to the edge that runs all go unanswered.
-#[test]
-#[should_panic(expected = "no block and no refusal")]
-fn the_one_edge_of_24_that_returns_is_found_in_time_through_loss() {
+fn find_the_one_edge_of_24(seed: u64) {
     let kill = |lasts, edges| {
         let trouble = Trouble::KillEdges(Vec::from_iter(edges), Disk::Kept);
         Fault { at: Duration::from_secs(6), lasts: Duration::from_secs(lasts), trouble }
     };
-    let mut scenario =
-        Scenario { faults: vec![kill(20, 0..1), kill(40, 1..24)], ..Scenario::steady(24, 40) };
+    let mut scenario = Scenario {
+        seed,
+        faults: vec![kill(20, 0..1), kill(40, 1..24)],
+        ..Scenario::steady(24, 40)
+    };
     scenario.customers.iter_mut().for_each(|customer| customer.line.loss = 0.15);
     run(&scenario, false).unwrap_or_else(|breach| panic!("{breach}"));
+}
+
+#[test]
+fn the_one_edge_of_24_that_returns_is_found_in_time_through_loss() {
+    find_the_one_edge_of_24(Scenario::steady(24, 40).seed);
+}
+
+/// A known issue, on a few seeds in a hundred.
+#[test]
+#[should_panic(expected = "no block and no refusal")]
+fn the_one_edge_of_24_that_returns_is_always_found_in_time() {
+    (0..200).for_each(find_the_one_edge_of_24);
 }

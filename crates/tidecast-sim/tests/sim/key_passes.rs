@@ -146,3 +146,25 @@ fn one_that_is_unheard_for_5_s_as_a_part_ends_joins_the_next_when_it_is_heard_ag
     });
     assert!(delay <= 7, "{delay} s");
 }
+
+/// How many consoles finish only once the fleet has time for their handshakes again.
+fn held_up(mut scenario: Scenario) -> usize {
+    scenario.customers.iter_mut().for_each(|customer| customer.line.loss = 0.02);
+    let took = run(&scenario, false).unwrap().took;
+    took.iter().filter(|it| it.unwrap() > Duration::from_secs(80)).count()
+}
+
+#[test]
+fn those_that_lack_the_hash_list_finish_while_the_fleet_is_still_full() {
+    assert_eq!(held_up(Scenario { length: 7_000_000, ..takeover(6) }), 0);
+}
+
+/// A generation that was spoiled is otherwise left to unicast, like a large title's last blocks.
+#[test]
+fn their_channels_bring_the_blocks_that_unicast_would() {
+    let mut it = Scenario { length: 5_000_000, ..takeover(16) };
+    let spoil =
+        |edge| Fault { lasts: Duration::from_secs(4), ..from(8, Trouble::WrongRows(edge, 3)) };
+    it.faults.extend((0..5).map(spoil));
+    assert_eq!(held_up(it), 0);
+}

@@ -133,7 +133,6 @@ fn a_download_that_came_first_behind_a_policer_always_keeps_its_share() {
 }
 
 #[test]
-#[should_panic(expected = "it kept")]
 fn busy_homes_below_a_link_with_room_leave_their_other_downloads_a_share() {
     let case = "lab=extra/shared-homes-access+sample=5".parse().unwrap();
     for download in play(&case, Size::USUAL, 511, false).downloads {

@@ -115,6 +115,15 @@ fn consoles_recover_on_seeds_where_a_belief_once_outlasted_its_cause() {
     assert_eq!(failures.concat(), [""; 0]);
 }
 
+/// A known issue, on about three seeds in a hundred.
+#[test]
+#[should_panic(expected = "Silence")]
+fn heavy_loss_just_as_edges_die_silences_no_console() {
+    for seed in 70..300 {
+        assert_eq!(Trial::Deaths.run(seed, false).err(), None, "{seed}");
+    }
+}
+
 /// Bursts can take every packet to the one live edge, on a line that loses too much to be live. The checker
 /// would name an application that was told nothing first.
 #[test]

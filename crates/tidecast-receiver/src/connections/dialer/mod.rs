@@ -82,7 +82,8 @@ pub struct Dialer {
     was_crowded_out: bool,
     /// The last edge to say that it was full.
     last_full: Option<usize>,
-    probes_pass: bool,
+    /// The last edge to answer a probe, and when.
+    last_answer: Option<(usize, Time)>,
     /// Whether the line may be what loses the probes, so that a few would not be enough.
     pub persists: bool,
     /// Whether the way to the fleet is overfull. Another edge would then be no better.
@@ -126,7 +127,7 @@ struct Search {
 
 impl Dialer {
     pub fn new(edges: &[SocketAddr], seed: u64) -> Self {
-        let (known, next_probed, search, resting_until, rebuffs, probes_pass) = Default::default();
+        let (known, next_probed, search, resting_until, rebuffs, last_answer) = Default::default();
         let rng = SmallRng::seed_from_u64(seed);
         let mut dialer = Self {
             edges: known,
@@ -137,7 +138,7 @@ impl Dialer {
             is_queueing: false,
             was_crowded_out: false,
             last_full: None,
-            probes_pass,
+            last_answer,
             persists: false,
             is_path_full: false,
             silence: Duration::ZERO,
@@ -206,14 +207,22 @@ impl Dialer {
         self.search.as_ref().map(|search| search.need)
     }
 
+    /// Whether it waits for a place in a full fleet.
+    pub fn is_queueing(&self) -> bool {
+        self.is_queueing
+    }
+
     /// The next call that is due.
     pub fn dial(&mut self, now: Time, pace: Pace) -> Option<Call> {
         if let Some((index, _)) = self.next_handshake().filter(|(_, due)| now >= *due) {
             let (search, edge) = (self.search.as_mut()?, &mut self.edges[index]);
             if search.handshakes == 0 && search.need == Need::Connection {
                 // Until probes are known to pass, one goes along, to find out.
-                (self.next_probed, search.next_probe) =
-                    if self.probes_pass { (index + 1, now + 2 * FIRST_GAP) } else { (index, now) };
+                (self.next_probed, search.next_probe) = if self.last_answer.is_some() {
+                    (index + 1, now + 2 * FIRST_GAP)
+                } else {
+                    (index, now)
+                };
             }
             // Another try at a rejected edge must not put off the others' turns.
             edge.is_shunned = edge.rejected.is_some();
@@ -229,7 +238,10 @@ impl Dialer {
         let until_hurry = LONGEST_SILENCE.saturating_sub(self.silence + QUEUE_HURRY);
         // A console that queues probes too slowly to get round a fleet that is mostly dead.
         let is_repeat = self.is_queueing && search.probes % 2 == 1 && !until_hurry.is_zero();
-        let repeated = self.last_full.filter(|_| is_repeat);
+        // On a lossy line, every other probe goes to the edge that is likeliest to run.
+        let is_spare = pace == Pace::Hurried && !self.is_queueing && search.probes % 2 == 1;
+        let likeliest = self.last_answer.filter(|(_, at)| is_spare && now - *at < LONGEST_SILENCE);
+        let repeated = self.last_full.filter(|_| is_repeat).or(likeliest.map(|(edge, _)| edge));
         let index = repeated
             .into_iter()
             .chain((self.next_probed..).take(count).map(|index| index % count))
@@ -307,7 +319,7 @@ impl Dialer {
         availability: Availability,
     ) -> Option<Duration> {
         let index = self.edge(address)?;
-        self.probes_pass = true;
+        self.last_answer = Some((index, now));
         let is_back = self.is_outage() && self.silence >= LONGEST_SILENCE;
         let search = self.search.as_mut()?;
         search.last_answer = Some(now);
@@ -477,7 +489,7 @@ impl Dialer {
         }
         let gap = match (need, handshakes) {
             (Need::Connection, 0) if !self.is_queueing => Duration::ZERO,
-            _ if self.probes_pass => HOPELESS,
+            _ if self.last_answer.is_some() => HOPELESS,
             _ => doubled(handshakes + 1).min(HOPELESS / 2),
         };
         let (_, index) = self.usable().map(|(index, edge)| (edge.dialled, index)).min()?;

@@ -237,7 +237,7 @@ fn a_console_that_doubts_its_line_probes_any_fleet_as_often_as_one_of_24() {
 fn probes_after_refusal(need: Need, millis: u64) -> [u32; 13] {
     let (mut dialer, mut probes) = (Dialer::new(&[0, 1, 2].map(address), 1), [0; 13]);
     dialer.crowded_out();
-    dialer.probes_pass = true;
+    dialer.last_answer = Some((0, Time::default()));
     for millis in millis..13_000 {
         let now = Time(Duration::from_millis(millis));
         dialer.set_need(now, Some(need));
@@ -318,4 +318,21 @@ fn the_first_edge_that_is_full_is_believed_only_behind_a_long_queue() {
         let rest = dialer.answered(now, address(0), Availability::Full(QUEUE_REST));
         assert_eq!(rest.is_some(), is_path_full);
     }
+}
+
+#[test]
+fn on_a_lossy_line_the_edge_that_last_answered_gets_half_of_the_probes() {
+    let mut dialer = Dialer::new(&Vec::from_iter((0..24).map(address)), 0);
+    let (mut now, mut probes) = (Time::default(), Vec::new());
+    dialer.set_need(now, Some(Need::Connection));
+    dialer.answered(now, address(7), Availability::Open);
+    while probes.len() < 48 {
+        match dialer.dial(now, Pace::Hurried) {
+            Some(Call::Probe(edge)) => probes.push(edge),
+            Some(Call::Handshake(_)) => {}
+            None => now = dialer.deadline().unwrap(),
+        }
+    }
+    assert!(probes.iter().filter(|it| **it == address(7)).count() >= 24);
+    assert!((0..24).all(|edge| probes.contains(&address(edge))));
 }

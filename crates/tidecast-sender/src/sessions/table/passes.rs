@@ -1,4 +1,4 @@
-//! Gives a member its next key or its next channel for its key pass, with no connection.
+//! Gives a member its next key, its next channel or its hash list for its key pass, with no connection.
 //!
 //! A pass gets a key only if a session with the same identity would. A console that is revoked,
 //! or whose title is withdrawn, is told so. Any other is answered as a probe, and hears why from the
@@ -12,15 +12,20 @@ use tidecast_wire::crowding::LinkAdvice;
 use tidecast_wire::key_pass::{Ask, KeyPass, KeyRequest, RENEWALS};
 use tidecast_wire::layer_set::LayerSet;
 use tidecast_wire::message::{ChannelStatus, Notice, ToConsole};
+use tidecast_wire::proof::Node;
 use tidecast_wire::refusal::Refusal;
 
 use super::SessionTable;
+use crate::base::blocks::Blocks;
 use crate::base::moment::Moment;
 use crate::sessions::admission::{in_service, released, standing};
 use crate::sessions::connections::{Connections, Tell};
 use crate::sessions::grants::{current_and_coming, tell_sources};
 use crate::sessions::identity::Identity;
 use crate::sessions::pass_holders::Wish;
+
+/// The most that a message of hashes has before them.
+const HASHES_HEAD: usize = 12;
 
 impl SessionTable {
     /// The encoded messages that answer a request: the sources, the next key and the next pass. A
@@ -29,17 +34,21 @@ impl SessionTable {
         &mut self,
         moment: Moment<'_>,
         (from, request): (IpAddr, &KeyRequest),
+        blocks: &mut dyn Blocks,
         connections: &dyn Connections,
     ) -> Option<Result<Vec<u8>, Refusal>> {
         let KeyRequest { terms, ask, reply } = request;
-        let Ask { has, layers, channel } = *ask;
-        self.passes.afford(moment.now, reply.mark(), from).then_some(())?;
+        let Ask { has, layers, channel, hashes_from } = *ask;
+        self.passes.afford(moment.now, (reply.mark(), from), hashes_from.is_some()).then_some(())?;
         let title = match self.title_of_pass(moment, request, connections) {
             Ok(title) => title,
             // Its holder may have a later token than the pass was made for, so no token is refused here.
             Err(reason @ (Refusal::Revoked | Refusal::Withdrawn)) => return Some(Err(reason)),
             Err(_) => return None,
         };
+        if hashes_from.is_some() {
+            return self.answer_with_hashes(moment, (from, request), title, blocks).map(Ok);
+        }
         let lacked = current_and_coming(moment)
             .filter(|it| Some(it.sequence) > has && it.sequence <= terms.since + RENEWALS);
         let epochs = Vec::from_iter(lacked.take(if has.is_some() { 1 } else { usize::MAX }));
@@ -96,6 +105,28 @@ impl SessionTable {
         }
         ToConsole::Own(Notice::KeyPass(KeyPass::new(terms, last))).encode(&mut messages);
         Some(Ok(messages))
+    }
+
+    /// A piece of the hash list, and the next pass. Without the list a holder could prove nothing until it had a place.
+    fn answer_with_hashes(
+        &mut self,
+        moment: Moment<'_>,
+        (from, KeyRequest { terms, ask, reply }): (IpAddr, &KeyRequest),
+        title: &Title,
+        blocks: &mut dyn Blocks,
+    ) -> Option<Vec<u8>> {
+        let renewed = terms.since..=terms.since + RENEWALS;
+        let epoch =
+            current_and_coming(moment).filter(|it| renewed.contains(&it.sequence)).last()?;
+        let (mut messages, mut pass) = (Vec::new(), Vec::new());
+        ToConsole::Own(Notice::KeyPass(KeyPass::new(terms, epoch))).encode(&mut pass);
+        let (first, list) = (ask.hashes_from?, self.passes.hash_list(moment.now, title, blocks)?);
+        let most = reply.room().checked_sub(pass.len() + HASHES_HEAD)? / size_of::<Node>();
+        let piece = list.nodes().get(first as usize..)?.chunks(most.max(1)).next()?;
+        // Like a handshake, it has no connection to pace it.
+        self.afford_handshake(moment.now, from).then_some(())?;
+        ToConsole::Hashes { first, bytes: piece.as_flattened() }.encode(&mut messages);
+        Some([messages, pass].concat())
     }
 
     fn title_of_pass<'a>(
