@@ -17,4 +17,4 @@ In the other it dropped six of seven probes or their answers, and we did not see
 
 **Tests.** `heavy_loss_just_as_edges_die_silences_no_console` is new, and is expected to fail. `on_a_lossy_line_the_edge_that_last_answered_gets_half_of_the_probes` shows the change.
 These changes redrew the luck of two tests. The seed of `the_one_edge_of_24_that_returns_is_found_in_time_through_loss` now passes, so another test sweeps seeds for that silence.
-`no_late_forgery_passes_in_a_trickle_of_multicast` now first meets its forgery at seed 400, which it tries before its old seeds.
+`no_late_forgery_passes_in_a_trickle_of_multicast` now first meets its forgery at seed 343, which it tries before its old seeds.

@@ -73,7 +73,7 @@ fn no_late_forgery_passes_in_a_trickle_of_multicast() {
         breach_in_a_trickle(seed)
             .filter(|it| !matches!((seed, it), (SILENT_SEED, Breach::Silence { .. })))
     };
-    for seeds in Vec::from_iter((400..406).chain(32..300)).chunks(6) {
+    for seeds in Vec::from_iter((343..1500).chain(32..343)).chunks(6) {
         let breaches = tidecast_sim::in_parallel(seeds, 3, breach);
         let is_wrong = |it: &Breach| matches!(it, Breach::WrongRow { .. });
         let others = Vec::from_iter(breaches.iter().flatten().filter(|it| !is_wrong(it)));
