@@ -234,6 +234,9 @@ impl Trial {
     }
 
     fn step(&mut self) -> Result<(), Breach> {
+        if self.kind == Kind::Clones {
+            self.studio.allow_for_clones(&self.cluster);
+        }
         self.cluster.run_for(TICK);
         self.operators.step(&mut self.cluster, &mut self.checks);
         self.checks.look(&self.cluster)?;

@@ -39,9 +39,8 @@ fn a_fleet_serves_after_moves_of_its_archive_and_the_removal_of_its_leader() {
 }
 
 #[test]
-#[should_panic(expected = "the studio's commands have no order")]
-fn no_command_puts_off_a_release_that_was_confirmed() {
-    play(&[2701091741, 2701119742, 2701134265]);
+fn no_command_puts_off_a_release_that_its_own_fleet_has_confirmed() {
+    play(&[2701091741, 2701119742, 2701134265, 2701153900, 2701154349, 2701158138, 2701185348]);
 }
 
 #[test]

@@ -1,6 +1,8 @@
 //! A studio whose commands overlap, and the check that the confirmed history is what they give in one order.
 
 mod model;
+#[cfg(test)]
+mod tests;
 pub mod titles;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -34,7 +36,7 @@ struct Sent {
     wish: Wish,
     now: u64,
     call: u64,
-    /// The last slot that was confirmed when it began.
+    /// The last slot that was confirmed when it began, as far as its leader can know.
     after: u64,
 }
 
@@ -78,6 +80,18 @@ impl Studio {
         self.open.insert(stamp.id, Sent { wish, now, call, after: self.slot });
     }
 
+    /// If a fleet is copied while a release waits for the archive, one copy can't know that the other has let it out.
+    /// All that it sees is an archive that has yet to answer, so it must still let a command put that release off.
+    pub fn allow_for_clones(&mut self, cluster: &Cluster) {
+        for node in cluster.running().map(|index| cluster.node(index)) {
+            let confirmed = node.confirmed().head.slot;
+            // One more entry may have been proposed.
+            let waiting = confirmed + 1..=node.chain().head().slot + 1;
+            let unsure = self.open.values_mut().filter(|sent| waiting.contains(&sent.after));
+            unsure.for_each(|sent| sent.after = confirmed);
+        }
+    }
+
     /// Follows the confirmed history, which `checks` has shown to be the same on every edge.
     pub fn look(&mut self, cluster: &Cluster, checks: &mut Checks) -> Result<(), Breach> {
         let nodes = cluster.running().map(|index| cluster.node(index));
@@ -88,8 +102,10 @@ impl Studio {
             let (made, found) =
                 (node.chain().edits_made(self.slot + 1..=slot), titles::model_of(catalogue));
             let possible = self.replay(made.iter().flatten(), slot);
-            self.has_merged |= made.contains(&None);
-            if !made.contains(&None) && !possible.contains(&found) {
+            if made.contains(&None) {
+                // The replay lacks the edits that returned, so it can't tell which builds have changed.
+                (self.has_merged, self.changed_in) = (true, [slot; BUILDS]);
+            } else if !possible.contains(&found) {
                 return Err(Breach::NoOrder(format!(
                     "slot {slot} has {found:?}, and not {possible:?}"
                 )));
