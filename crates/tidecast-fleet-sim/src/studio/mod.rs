@@ -65,7 +65,7 @@ impl Studio {
         };
         let (build, at) =
             (rng.random_range(0..BUILDS), now + rng.random_range(0..20u64).saturating_sub(8));
-        let is_up = !titles::model_of(&cluster.node(index).chain().state().catalogue).builds[build]
+        let is_up = !titles::model_of(cluster.node(index).chain().state()).builds[build]
             .withdrawn;
         let wish = match rng.random_range(0..10) {
             0..=1 => Wish::Publish { build, hold: rng.random() },
@@ -100,7 +100,7 @@ impl Studio {
             && slot > self.slot
         {
             let (made, found) =
-                (node.chain().edits_made(self.slot + 1..=slot), titles::model_of(catalogue));
+                (node.chain().edits_made(self.slot + 1..=slot), titles::model_of(node.confirmed()));
             let possible = self.replay(made.iter().flatten(), slot);
             if made.contains(&None) {
                 // The replay lacks the edits that returned, so it can't tell which builds have changed.

@@ -35,6 +35,8 @@ pub enum Wish {
 pub struct Model {
     pub builds: [Build; BUILDS],
     pub branches: [Branch; BRANCHES],
+    /// For each build and branch, any time that the build was given after the branch's move was set.
+    pub embargoes: [[u64; BRANCHES]; BUILDS],
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -62,14 +64,14 @@ impl Model {
             |model: &Self, build: usize| model.builds[build].release_at > now || is_pending(build);
         match wish {
             Wish::AddPatch { .. } => {}
-            Wish::Reschedule { build, at } => self.builds[build].release_at = at,
+            Wish::Reschedule { build, at } => self.reschedule(build, at),
             Wish::Publish { build, hold } => {
                 let was_withdrawn = std::mem::take(&mut self.builds[build].withdrawn);
                 if hold
                     && (was_withdrawn || is_unreleased(&self, build))
-                    && self.arrival(build, now) > now
+                    && self.arrival(build, now) > now.max(self.builds[build].release_at)
                 {
-                    self.hold(build, now);
+                    self.reschedule(build, self.arrival(build, now));
                 }
             }
             Wish::Withdraw { build } => {
@@ -100,6 +102,9 @@ impl Model {
                     old.builds.iter().filter(|it| !new.builds.contains(it) && !is_put_off(**it));
                 let touched = left.copied().chain(old.next.map(|next| next.0)).chain([build]);
                 touched.filter(|it| is_unreleased(&before, *it)).for_each(|it| self.hold(it, now));
+                if is_unreleased(&before, build) {
+                    self.embargoes[build][branch] = 0;
+                }
                 let release_at = &mut self.builds[build].release_at;
                 (*release_at, self.branches[branch]) = (at.max(now).min(*release_at), new);
             }
@@ -107,23 +112,37 @@ impl Model {
         self
     }
 
-    /// Keeps a build from players until a branch comes to it.
+    fn reschedule(&mut self, build: usize, at: u64) {
+        self.builds[build].release_at = at;
+        for (branch, embargo) in self.branches.iter().zip(&mut self.embargoes[build]) {
+            if branch.builds.contains(&build) || branch.next.is_some_and(|next| next.0 == build) {
+                *embargo = at;
+            }
+        }
+    }
+
+    /// Keeps a build from players until a branch comes to it, and no longer has to wait for it.
     fn hold(&mut self, build: usize, now: u64) {
-        let until = Some(self.arrival(build, now)).filter(|at| *at > now);
+        let branches = self.branches.iter().zip(self.embargoes[build]);
+        let times = branches.filter_map(|(it, embargo)| Some(it.arrival(build, now)?.max(embargo)));
+        let until = Some(times.min().unwrap_or(HELD)).filter(|at| *at > now);
         self.builds[build].release_at = self.builds[build].release_at.max(until.unwrap_or(0));
     }
 
     fn arrival(&self, build: usize, now: u64) -> u64 {
-        let of_branch = |branch: &Branch| match branch.next {
-            Some((next, at)) if at <= now => (next == build).then_some(now),
-            _ if branch.builds.last() == Some(&build) => Some(now),
-            next => next.filter(|next| next.0 == build).map(|next| next.1),
-        };
-        self.branches.iter().filter_map(of_branch).min().unwrap_or(HELD)
+        self.branches.iter().filter_map(|it| it.arrival(build, now)).min().unwrap_or(HELD)
     }
 }
 
 impl Branch {
+    fn arrival(&self, build: usize, now: u64) -> Option<u64> {
+        match self.next {
+            Some((next, at)) if at <= now => (next == build).then_some(now),
+            _ if self.builds.last() == Some(&build) => Some(now),
+            next => next.filter(|next| next.0 == build).map(|next| next.1),
+        }
+    }
+
     fn go_to(&mut self, build: usize) {
         self.builds =
             self.builds.iter().copied().take_while(|it| *it != build).chain([build]).collect();

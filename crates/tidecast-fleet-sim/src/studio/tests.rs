@@ -32,12 +32,12 @@ fn is_taken_back(between: impl Fn(&mut Cluster)) -> bool {
     let rollback = move_to(&mut fleet, 0);
     fleet.set_archive_up(true);
     assert!(fleet.run_until(PATIENCE, |it| it.status(0).confirmed >= rollback));
-    assert_eq!(model_of(fleet.node(0).catalogue()).branches[0].builds, [0]);
+    assert_eq!(model_of(fleet.node(0).confirmed()).branches[0].builds, [0]);
     is_held(&fleet, 0)
 }
 
 fn is_held(fleet: &Cluster, index: usize) -> bool {
-    model_of(fleet.node(index).catalogue()).builds[1].release_at == HELD
+    model_of(fleet.node(index).confirmed()).builds[1].release_at == HELD
 }
 
 fn launch_at(fleet: &mut Cluster, index: usize) {

@@ -2,7 +2,7 @@
 
 use std::array::from_fn;
 
-use tidecast_fleet::{Command, Edit, Intent};
+use tidecast_fleet::{Command, Edit, Intent, State};
 use tidecast_wire::catalogue::{self, Catalogue, Move};
 use tidecast_wire::ids::{Name, ObjectId};
 
@@ -35,7 +35,7 @@ pub fn command(wish: Wish, now: u64) -> Command {
     Command { edit, intent: Intent { time: Some((now, now)), hold, ..Intent::default() } }
 }
 
-pub fn model_of(catalogue: &Catalogue) -> Model {
+pub fn model_of(State { catalogue, embargoes, .. }: &State) -> Model {
     let number =
         |name: &Name| (0..BUILDS).find(|it| index(*it) == *name).expect("it is the studio's");
     let build = |build| {
@@ -47,7 +47,7 @@ pub fn model_of(catalogue: &Catalogue) -> Model {
         let next = next.as_ref().map(|next| (number(&next.build), next.at));
         Some(Branch { builds: builds.iter().map(number).collect(), next })
     };
-    Model { builds: from_fn(build), branches: from_fn(|it| branch(it).unwrap_or_default()) }
+    Model { builds: from_fn(build), branches: from_fn(|it| branch(it).unwrap_or_default()), embargoes: from_fn(|build| from_fn(|it| embargoes.until(&index(build), &branch_name(it)))) }
 }
 
 /// A part that is up, though its build is withdrawn or has another release time.

@@ -66,7 +66,7 @@ impl Builds<'_> {
             branch: branches.get(&name).cloned(),
             name,
             now,
-            releases: self.releases(build, HELD, branches.values(), now),
+            releases: self.releases(build, HELD, branches.iter(), now),
         };
         called_off.into_iter().map(stay).collect()
     }

@@ -4,6 +4,7 @@ mod builds;
 pub mod chain;
 pub mod command;
 pub mod edit;
+mod embargoes;
 pub mod entry;
 mod guard;
 pub mod lists;

@@ -4,6 +4,7 @@ use tidecast_wire::catalogue::{Branch, Catalogue, HELD};
 use tidecast_wire::ids::Name;
 
 use super::edit::Edit;
+use super::embargoes::Embargoes;
 
 /// What the leader decides by.
 #[derive(Clone, Copy)]
@@ -12,6 +13,7 @@ pub(super) struct Builds<'a> {
     pub committed: &'a Catalogue,
     /// What consoles get, which lacks the grants that wait for the archive.
     pub served: &'a Catalogue,
+    pub embargoes: &'a Embargoes,
 }
 
 impl Builds<'_> {
@@ -38,34 +40,38 @@ impl Builds<'_> {
         let recalled = old.builds.iter().filter(|it| is_dropped(it) && is_due(it));
         let times = (target.iter().map(|to| (&to.build, to.at.max(now))))
             .chain(called_off.chain(recalled).map(|build| (build, HELD)));
-        let others = branches.iter().filter(|it| *it.0 != name).map(|it| it.1);
+        let others = branches.iter().filter(|it| *it.0 != name);
         let releases =
             times.flat_map(|(build, at)| self.releases(build, at, others.clone(), now)).collect();
         Edit::SetBranch { name, branch, now, releases }
     }
 
     /// The new times of an unreleased build's titles, if one branch is to come to it at `at`. It is released
-    /// no sooner than that, unless it was to be already, and another branch has come to it.
+    /// no sooner than that, unless it was to be already, and another branch releases it by then.
     pub fn releases<'a>(
         &self,
         build: &Name,
         at: u64,
-        other_branches: impl Iterator<Item = &'a Branch>,
+        other_branches: impl Iterator<Item = (&'a Name, &'a Branch)>,
         now: u64,
     ) -> Vec<(Name, u64)> {
         let present = release_time(self.committed, build);
         let Some(present) = present.filter(|_| self.is_unreleased(build, now)) else {
             return Vec::new();
         };
-        let time = at.min(present.max(first_arrival(other_branches, build, now)));
+        let by_others = other_branches.filter_map(|(name, branch)| {
+            Some(branch.arrival(build, now)?.max(self.embargoes.until(build, name)))
+        });
+        let time = at.min(present.max(by_others.min().unwrap_or(HELD)));
         let time = if time <= now { time.min(present) } else { time };
         let parts = self.committed.parts(build).filter(|it| !self.committed.is_open(build, it.1));
         [build].into_iter().chain(parts.map(|it| it.0)).map(|name| (name.clone(), time)).collect()
     }
 
-    /// Whether a build's time is still to come, or its release still waits for the archive.
+    /// Whether a build's time is still to come, or its release or its publish still waits for the archive.
     pub fn is_unreleased(&self, build: &Name, now: u64) -> bool {
-        release_time(self.committed, build).max(release_time(self.served, build)) > Some(now)
+        !self.served.titles.contains_key(build)
+            || release_time(self.committed, build).max(release_time(self.served, build)) > Some(now)
     }
 }
 

@@ -10,6 +10,7 @@ use tidecast_wire::catalogue::{Catalogue, Title};
 use tidecast_wire::ids::{EdgeId, Name};
 
 use super::edit::Edit;
+use super::embargoes::Embargoes;
 use super::entry::{Appendix, Body, Place, Start, Verdict};
 use super::guard::Guard;
 use super::memory::SpareMemory;
@@ -39,6 +40,8 @@ pub struct State {
     pub(super) guard: Guard,
     /// The last that a leader knew of each edge whose memory can't hold a full list of revoked consoles.
     pub(crate) limits: MapS<EdgeId, SpareMemory>,
+    /// What branches wait for, whose builds were put off after their moves were set.
+    pub embargoes: Embargoes,
     /// The slot of each branch's last rollback, unless it has gone forward since.
     rollbacks: MapS<Name, u64>,
     /// For a branch and a build, the slot and the time of the last move there that has not been called off.
@@ -105,6 +108,7 @@ impl State {
             Verdict::Made(edit) => {
                 self.guard.note(edit, slot, Some(&self.catalogue));
                 self.note_move(edit, slot);
+                self.embargoes.note(edit, &self.catalogue);
                 self.make(edit);
             }
             Verdict::Reinstated(edit) => {
@@ -131,7 +135,12 @@ impl State {
     /// Makes an edit's [restriction](Edit::restriction), which brings no release or move forward.
     pub(crate) fn restrict(&mut self, restriction: &Edit) {
         match restriction {
-            Edit::Reschedule(name, at) => self.put_off(name, *at),
+            Edit::Reschedule(name, at) => {
+                if self.catalogue.titles.get(name).is_some_and(|it| it.release_at < Some(*at)) {
+                    self.embargoes.note(restriction, &self.catalogue);
+                }
+                self.put_off(name, *at)
+            }
             Edit::SetBranch { name, branch, now, releases } => {
                 if let Some(old) = self.catalogue().branches.get_mut(name) {
                     old.move_no_sooner_than(branch.as_ref(), *now);

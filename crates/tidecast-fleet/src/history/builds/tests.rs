@@ -344,3 +344,46 @@ fn a_branch_that_moves_on_forgets_a_build_that_was_put_off() {
     fleet.set("live", "hotfix", 0);
     assert_eq!(fleet.shown().branches[&name("live")].builds, ["old", "hotfix"].map(name));
 }
+
+#[test]
+fn a_launch_is_taken_back_though_its_build_was_published_in_the_same_outage() {
+    for later in [None, Some(TOMORROW)] {
+        let mut fleet = Fleet::new();
+        fleet.is_archive_down = true;
+        fleet.publish("new", &[1], Some(HELD));
+        fleet.set("live", "new", 0);
+        fleet.set("live", "old", 0);
+        later.into_iter().for_each(|at| fleet.set("live", "new", at));
+        fleet.confirm();
+        let expected = [0, if later.is_some() { 2 } else { 0 }];
+        assert_eq!([SOON, TOMORROW].map(|at| fleet.out("new", at)), expected);
+    }
+}
+
+#[test]
+fn a_move_that_is_called_off_or_put_off_leaves_the_embargo_that_another_branch_waits_for() {
+    let embargoes = [Edit::Reschedule(name("new"), TOMORROW), listing(name("new"), Some(TOMORROW))];
+    for (embargo, arrival) in embargoes.iter().flat_map(|it| [(it, 0), (it, SOON)]) {
+        for (build, at, expected) in [("old", 0, TOMORROW), ("new", SOON + 1, SOON + 1)] {
+            let mut fleet = Fleet::new();
+            fleet.publish("new", &[1], Some(HELD));
+            fleet.set("beta", "new", arrival);
+            fleet.edit(embargo.clone());
+            fleet.set("live", "new", SOON);
+            fleet.set("live", build, at);
+            assert_eq!([expected - 1, expected].map(|at| fleet.out("new", at)), [0, 2]);
+        }
+    }
+}
+
+#[test]
+fn a_move_that_follows_an_embargo_outlasts_another_that_is_called_off() {
+    let mut fleet = Fleet::new();
+    fleet.publish("new", &[1], Some(HELD));
+    fleet.set("beta", "new", SOON);
+    fleet.edit(Edit::Reschedule(name("new"), TOMORROW));
+    fleet.set("live", "new", SOON);
+    fleet.set("beta", "new", SOON);
+    fleet.set("live", "old", 0);
+    assert_eq!([NOW, SOON].map(|at| fleet.out("new", at)), [0, 2]);
+}
