@@ -158,6 +158,11 @@ impl Fleet {
         self.node.view.borrow().committed.clone()
     }
 
+    /// The state after the last change that is confirmed.
+    pub fn confirmed(&self) -> State {
+        self.node.view.borrow().confirmed.clone()
+    }
+
     /// The bytes of a build's index or preview, if the history keeps them.
     pub async fn index(&self, object: ObjectId) -> Result<Option<Bytes>, Error> {
         self.node.inspect(move |node| node.chain().index(object)).await

@@ -65,8 +65,7 @@ impl Studio {
         };
         let (build, at) =
             (rng.random_range(0..BUILDS), now + rng.random_range(0..20u64).saturating_sub(8));
-        let is_up = !titles::model_of(cluster.node(index).chain().state()).builds[build]
-            .withdrawn;
+        let is_up = !titles::model_of(cluster.node(index).chain().state()).builds[build].withdrawn;
         let wish = match rng.random_range(0..10) {
             0..=1 => Wish::Publish { build, hold: rng.random() },
             2 if is_up => Wish::AddPatch { build, patch: rng.random_range(1..4) },

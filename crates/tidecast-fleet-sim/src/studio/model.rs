@@ -102,9 +102,7 @@ impl Model {
                     old.builds.iter().filter(|it| !new.builds.contains(it) && !is_put_off(**it));
                 let touched = left.copied().chain(old.next.map(|next| next.0)).chain([build]);
                 touched.filter(|it| is_unreleased(&before, *it)).for_each(|it| self.hold(it, now));
-                if is_unreleased(&before, build) {
-                    self.embargoes[build][branch] = 0;
-                }
+                self.embargoes[build][branch] = 0;
                 let release_at = &mut self.builds[build].release_at;
                 (*release_at, self.branches[branch]) = (at.max(now).min(*release_at), new);
             }

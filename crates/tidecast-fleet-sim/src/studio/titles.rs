@@ -47,7 +47,11 @@ pub fn model_of(State { catalogue, embargoes, .. }: &State) -> Model {
         let next = next.as_ref().map(|next| (number(&next.build), next.at));
         Some(Branch { builds: builds.iter().map(number).collect(), next })
     };
-    Model { builds: from_fn(build), branches: from_fn(|it| branch(it).unwrap_or_default()), embargoes: from_fn(|build| from_fn(|it| embargoes.until(&index(build), &branch_name(it)))) }
+    Model {
+        builds: from_fn(build),
+        branches: from_fn(|it| branch(it).unwrap_or_default()),
+        embargoes: from_fn(|build| from_fn(|it| embargoes.until(&index(build), &branch_name(it)))),
+    }
 }
 
 /// A part that is up, though its build is withdrawn or has another release time.

@@ -3,7 +3,7 @@
 //! A title has one release time, which the next move replaces. This is what it goes back to if that move is called off.
 
 use immutable_chunkmap::map::MapS;
-use tidecast_wire::catalogue::{Branch, Catalogue, Title};
+use tidecast_wire::catalogue::{Catalogue, Title};
 use tidecast_wire::ids::Name;
 
 use super::edit::Edit;
@@ -26,10 +26,14 @@ impl Embargoes {
             {
                 self.impose(build, *at, before)
             }
-            Edit::SetBranch { name, branch, releases, .. } => {
-                let target = branch.as_ref().and_then(Branch::last_move).map(|it| it.build);
-                if let Some(build) = target.filter(|to| releases.iter().any(|it| it.0 == *to)) {
-                    self.0.remove_cow(&(build, name.clone()));
+            Edit::SetBranch { name, branch: Some(branch), now, .. } => {
+                // A withdrawal calls a move off by leaving the branch where it is, which releases nothing.
+                let coming = before.branches.get(name).and_then(|old| old.coming(*now));
+                let awaited = coming.and_then(|next| before.titles.get(&next.build));
+                if let Some(to) =
+                    branch.last_move().filter(|_| awaited.is_none_or(|it| !it.withdrawn))
+                {
+                    self.0.remove_cow(&(to.build, name.clone()));
                 }
             }
             _ => {}

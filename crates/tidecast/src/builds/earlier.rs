@@ -9,7 +9,7 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
-use tidecast_builds::{Build, BuildId, Error, Index, Install, OutwardLinks, Report};
+use tidecast_builds::{Build, BuildId, Error, Index, Install, OutwardLinks, Part, Patch, Report};
 use tidecast_console::{Event, Name, Options, Refusal};
 use tidecast_edge::admin::{self, Client, TitleStatus};
 use tidecast_fabric::FabricSockets;
@@ -138,6 +138,28 @@ impl<'a> Shelf<'a> {
         bases
     }
 
+    /// The builds that are up and whose publishes made patches from this one or back to it, with those that are not up.
+    pub fn lacking_patches(&self, name: &Name, id: BuildId) -> Vec<(Known, Vec<Part>)> {
+        let down = self.titles.iter().filter(|title| title.withdrawn || title.lost);
+        let down = HashSet::<_>::from_iter(down.map(|title| &title.name));
+        let lacks_any = |build: &Name| down.iter().any(|it| it.whole() == build.as_str());
+        let is_likely = |other: &Name| {
+            let is_later = self.number(other) > self.number(name);
+            is_later && self.may_follow(name, other) && (lacks_any(name) || lacks_any(other))
+        };
+        let lacking = |later: Known| {
+            let is_between = |it: &&Patch| {
+                [(id, &later.name), (later.index.build, name)].contains(&(it.from, &it.part.owner))
+            };
+            let between = later.index.patches.iter().filter(is_between).map(|it| it.part.clone());
+            let parts = Vec::from_iter(between.filter(|part| down.contains(&part.name())));
+            (!parts.is_empty() && !down.contains(&later.index.full.name()))
+                .then_some((later, parts))
+        };
+        let likely = self.builds().filter(|title| is_likely(&title.name));
+        likely.filter_map(|title| self.known(title).ok()).filter_map(lacking).collect()
+    }
+
     fn named(
         &self,
         (new, from): (&Name, &str),
@@ -210,12 +232,15 @@ impl<'a> Shelf<'a> {
     }
 
     /// Whether the first publish of `name` made a patch back to `base`. Its titles were listed in a row.
+    /// One that was interrupted may not have got to it, and what it did list must not be left over.
     fn had_patch_back(&self, name: &Name, base: &Name) -> Option<bool> {
         let parts =
             |build: Name| self.committed.iter().filter(move |it| it.name.whole() == build.as_str());
-        let (last, first) =
-            (self.number(name)?, parts(name.clone()).filter_map(|it| it.number).min()?);
-        Some(parts(base.clone()).filter_map(|it| it.number).any(|it| (first..last).contains(&it)))
+        let (first, last) =
+            (parts(name.clone()).filter_map(|it| it.number).min()?, self.number(name));
+        let listed = first..last.unwrap_or(u32::MAX);
+        let has_it = parts(base.clone()).filter_map(|it| it.number).any(|it| listed.contains(&it));
+        (has_it || last.is_some()).then_some(has_it)
     }
 
     fn may_follow(&self, name: &Name, other: &Name) -> bool {
@@ -324,7 +349,7 @@ impl<'a> Shelf<'a> {
 }
 
 impl Base {
-    fn on_fleet(known: Known) -> Self {
+    pub fn on_fleet(known: Known) -> Self {
         Self { known: Some(known), local: None }
     }
 

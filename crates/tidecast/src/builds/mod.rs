@@ -3,6 +3,7 @@
 mod earlier;
 mod folder;
 pub mod parts;
+mod patches;
 mod spool;
 mod summary;
 mod upload;
@@ -147,6 +148,7 @@ impl Publisher<'_> {
             }
             patches.push(Download { build: from, bytes: release.patch_from(&old)? });
         }
+        let is_repeat = own.is_some();
         let index = match own {
             Some(Own::Index(index)) => index,
             Some(Own::Preview(preview)) => release.index_for(&preview),
@@ -155,7 +157,17 @@ impl Publisher<'_> {
         let preview = shelf.preview(self.name)?.unwrap_or_else(|| index.preview());
         let check = || self.check_unchanged(&build);
         check()?;
-        let upload = || self.upload((&release, &index, &preview), choices, spool.path(), check);
+        let upload = || -> Result<_> {
+            let (published, mut sent) =
+                self.upload((&release, &index, &preview), choices, spool.path(), check)?;
+            if is_repeat {
+                if !choices.no_patches {
+                    sent.extend(self.mend_later_patches(&build, (&shelf, spool.path()), report));
+                }
+                self.give_up_lost_patches(&index, &sent)?;
+            }
+            Ok(published)
+        };
         let published = (!choices.dry_run).then(upload).transpose()?;
         if let Some(title) = published.as_ref().map(|published| &published.title)
             && self.holds(choices)

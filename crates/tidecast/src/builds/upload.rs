@@ -11,19 +11,18 @@ use tidecast_fleet::HELD;
 use tidecast_wire::ids::Name;
 
 use super::{FolderOptions, Publisher, parts};
-use crate::note;
 use crate::titles::{check_taken, put};
 
 impl Publisher<'_> {
     /// A repeat keeps the `index` that it had, and checks or mends the titles that this lists.
-    /// `last_check` comes before the step that binds the name.
+    /// `last_check` comes before the step that binds the name. It also returns the parts that it sent.
     pub(super) fn upload(
         &self,
         (release, index, keyless): (&Release, &Index, &Index),
         choices: &FolderOptions,
         spool: &Path,
         last_check: impl Fn() -> Result<()>,
-    ) -> Result<Published> {
+    ) -> Result<(Published, BTreeSet<Name>)> {
         let titles = self.client.committed_titles(Some(self.name))?;
         let old = titles.into_iter().find(|title| title.name == *self.name);
         if let Some(TitleStatus { name, object, .. }) = old.clone()
@@ -56,31 +55,10 @@ impl Publisher<'_> {
             check_taken(put_index(keyless, name, None)?)?;
         }
         let published = put_index(index, self.name, release_at)?;
-        let published = parts::follow(self.client, self.name, published)?;
-        if old.is_some() {
-            self.give_up_lost_patches(index, &sent)?;
-        }
-        Ok(published)
+        Ok((parts::follow(self.client, self.name, published)?, sent))
     }
 
     pub(super) fn holds(&self, choices: &FolderOptions) -> bool {
         (choices.hold || choices.preload) && self.options.release_at.is_none()
-    }
-
-    /// Players do without a withdrawn patch, while a lost one would keep the fleet from being ready.
-    fn give_up_lost_patches(&self, index: &Index, sent: &BTreeSet<Name>) -> Result<()> {
-        let back = index.patches.iter().filter(|patch| patch.from == index.build);
-        let back = BTreeSet::from_iter(back.map(|patch| patch.part.name()));
-        let is_own = |name: &Name| name.owner().as_ref() == Some(self.name) || back.contains(name);
-        for TitleStatus { name, .. } in self.client.list()?.into_iter().filter(|title| title.lost) {
-            if is_own(&name) && !sent.contains(&name) {
-                check_taken(self.client.withdraw(name.clone()))?;
-                note!(
-                    "Withdrew the lost patch {name}, which can't be made without its other build. \
-                     To bring it back, publish both builds again, the older first"
-                );
-            }
-        }
-        Ok(())
     }
 }

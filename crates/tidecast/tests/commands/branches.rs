@@ -197,6 +197,7 @@ fn a_move_that_is_called_off_while_the_archive_is_down_is_not_made() {
         work.run(&format!("get --fleet fleet {branch} -o game"));
         assert_installed(&work, 1);
     }
+    assert!(!work.run("branch list --fleet fleet").contains("game-2"));
     work.refuse("get --fleet fleet game-2 -o game", "not released");
 }
 
@@ -248,4 +249,29 @@ fn a_running_install_with_a_branchs_token_follows_a_rollback() {
     get.succeed();
     assert_eq!(work.hash("game/main.pak"), work.hash("small/main.pak"));
     assert!(!work.path("game/secret").exists());
+}
+
+#[test]
+fn a_player_who_waits_for_a_build_does_not_get_it_once_their_branch_has_left_it() {
+    let (work, _up) = Workdir::with_fleet();
+    for build in ["game-1", "game-2"] {
+        publish_small(&work, build, "--no-patches");
+        work.run(&format!("branch set --fleet fleet live {build}"));
+    }
+    work.run("reschedule --fleet fleet game-2 --release-in 1d");
+    let token = work.run("token --fleet fleet den --title live").trim().into();
+    let install = install_of(Options { token, ..options_of(&work, "game-2") });
+    let (control, mut waits, mut is_refused) = (install.control(), false, false);
+    let index = install.look_up(&mut |event| match event {
+        Event::Release { .. } if !std::mem::replace(&mut waits, true) => {
+            work.run("branch back --fleet fleet live");
+            work.run("branch set --fleet fleet beta game-2");
+        }
+        Event::Refused { reason: Some(Refusal::NotEntitled), .. } => {
+            is_refused = true;
+            control.cancel();
+        }
+        _ => {}
+    });
+    assert!(waits && is_refused && index.is_err());
 }

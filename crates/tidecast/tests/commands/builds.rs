@@ -254,3 +254,13 @@ fn a_single_file_is_repaired_in_place_on_request_or_for_want_of_room() {
         system(&format!("umount {}", disk.display()));
     });
 }
+
+#[test]
+fn builds_that_come_back_the_newer_first_get_their_patches_back() {
+    let (work, _up) = Workdir::with_fleet();
+    let builds = ["game-1", "game-2"];
+    builds.iter().for_each(|build| _ = publish_small(&work, build, ""));
+    builds.iter().for_each(|build| _ = work.run(&format!("withdraw --fleet fleet {build}")));
+    builds.iter().rev().for_each(|build| _ = publish_small(&work, build, ""));
+    assert_eq!(Vec::from_iter(titles(&work).iter().map(|it| it["withdrawn"] == true)), [false; 6]);
+}

@@ -103,3 +103,19 @@ fn a_rotation_that_is_run_again_trusts_no_key_that_was_removed_meanwhile() {
     work.run("token-key rotate --fleet fleet");
     assert!(!work.run("token-key list --fleet fleet").contains(&next.to_string()));
 }
+
+#[test]
+fn the_list_of_branches_has_all_of_a_move_or_none_of_it() {
+    let (work, _up) = Workdir::with_fleet();
+    for build in ["game-1", "game-2"] {
+        publish_small(&work, build, "--no-patches");
+    }
+    work.run("branch set --fleet fleet live game-1 --release-in 1d");
+    let list = || work.run("branch list --fleet fleet");
+    let before = list();
+    fs::rename(work.path("fleet.archive"), work.path("away")).unwrap();
+    assert_eq!(work.start("branch set --fleet fleet live game-2").end().code(), Some(3));
+    assert_eq!(list(), before);
+    end_outage(&work);
+    assert!(list().ends_with(" game-2\n"));
+}

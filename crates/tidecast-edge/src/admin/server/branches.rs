@@ -1,24 +1,53 @@
 //! The edge's side of moving a branch.
 
+use std::collections::BTreeMap;
 use std::time::UNIX_EPOCH;
 
+use tidecast_fleet::node::{CALL_TIMEOUT, TICK};
 use tidecast_fleet::{Edit, Stamp};
-use tidecast_wire::catalogue::{Catalogue, Move};
+use tidecast_wire::catalogue::{Branch, Catalogue, Move};
 use tidecast_wire::ids::Name;
+use tokio::time::{Instant, sleep};
 
 use super::{Server, confirmed, refused};
 use crate::admin::protocol::{Answer, Branches, Done};
 
 impl Server {
     /// Those whose names start with `prefix`.
-    pub(super) fn branches(&self, committed: bool, prefix: &str) -> Branches {
-        let (catalogue, now) = (self.catalogue(committed), self.seconds());
+    pub(super) async fn branches(&self, committed: bool, prefix: &str) -> Branches {
+        let (mut branches, now) = match committed {
+            true => (self.catalogue(true).branches.clone(), self.seconds()),
+            false => self.confirmed_branches(prefix).await,
+        };
+        branches.retain(|name, _| name.as_str().starts_with(prefix));
         let (state, confirmed) = (self.fleet.committed(), self.fleet.status().confirmed);
-        let own = catalogue.branches.iter().filter(|(name, _)| name.as_str().starts_with(prefix));
-        let rolling_back = own.clone().filter(|it| state.has_rolled_back_since(it.0, confirmed));
+        let rolling_back = branches.keys().filter(|it| state.has_rolled_back_since(it, confirmed));
         Branches {
-            rolling_back: rolling_back.map(|(name, _)| name.clone()).collect(),
-            branches: own.map(|(name, it)| (name.clone(), it.clone().settled(now))).collect(),
+            rolling_back: rolling_back.cloned().collect(),
+            branches: branches.into_iter().map(|(name, it)| (name, it.settled(now))).collect(),
+        }
+    }
+
+    /// The branches with no half of a move, and the time. A move calls the coming one off at once, and is itself
+    /// made when it is confirmed. Players can tell only once the old one is due, and then this waits for the archive.
+    async fn confirmed_branches(&self, prefix: &str) -> (BTreeMap<Name, Branch>, u64) {
+        let began = Instant::now();
+        loop {
+            let (mut branches, served) =
+                (self.fleet.confirmed().catalogue.branches.clone(), self.catalogue(false));
+            let (now, mut is_whole) = (self.seconds(), true);
+            for (name, branch) in branches.iter_mut().filter(|it| it.0.as_str().starts_with(prefix))
+            {
+                if let Some(in_force) = served.branches.get(name)
+                    && in_force.current(now) != branch.current(now)
+                {
+                    (*branch, is_whole) = (in_force.clone(), false);
+                }
+            }
+            if is_whole || began.elapsed() > CALL_TIMEOUT {
+                return (branches, now);
+            }
+            sleep(TICK).await;
         }
     }
 

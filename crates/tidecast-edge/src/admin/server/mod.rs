@@ -219,7 +219,7 @@ impl Server {
                 reply(send, Ok(self.copies.of(&edges, caller).await)).await
             }
             Request::Branches { committed } => {
-                reply(send, Ok(self.branches(committed, &caller.prefix()))).await
+                reply(send, Ok(self.branches(committed, &caller.prefix()).await)).await
             }
             Request::SetBranch { stamp, name, to } => {
                 reply(send, self.set_branch(stamp, name, to).await).await
