@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** Only the one that found it, which shows it rarely.
+**Test.** `time_in_a_report_of_progress_does_not_count_against_the_edges` holds a report up on a simulated clock.

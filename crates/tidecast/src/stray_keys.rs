@@ -5,7 +5,7 @@ use std::io::{self, BufRead, BufReader, Cursor, Read, Seek, SeekFrom};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail};
-use flate2::bufread::{DeflateDecoder, GzDecoder};
+use flate2::bufread::{DeflateDecoder, GzDecoder, ZlibDecoder};
 use memchr::memmem::find_iter;
 use tidecast_edge::admin::Client;
 use tidecast_trust::KeySearch;
@@ -13,8 +13,19 @@ use tidecast_trust::KeySearch;
 use crate::FleetOption;
 
 const CHUNK_BYTES: u64 = 1 << 20;
-/// How a gzip member, a ZIP entry and a Zstandard frame start.
-const MAGICS: [&[u8]; 3] = [b"\x1f\x8b\x08", b"PK\x03\x04", b"\x28\xb5\x2f\xfd"];
+/// How gzip, a ZIP entry, Zstandard, xz, bzip2 and an LZ4 frame start, and zlib at each of its levels.
+const MAGICS: [&[u8]; 10] = [
+    b"\x1f\x8b\x08",
+    b"PK\x03\x04",
+    b"\x28\xb5\x2f\xfd",
+    b"\xfd7zXZ\0",
+    b"BZh",
+    b"\x04\x22\x4d\x18",
+    b"\x78\x01",
+    b"\x78\x5e",
+    b"\x78\x9c",
+    b"\x78\xda",
+];
 /// How many layers of compression are opened.
 const LAYERS: u8 = 3;
 /// So much is searched of something that is compressed inside something compressed.
@@ -85,18 +96,20 @@ fn read(search: &mut KeySearch, path: &Path, stream: &mut dyn Read, layer: u8) -
                 let mut open = |packed: &mut dyn BufRead, most| {
                     let outcome = unpacked(head, packed)
                         .map(|it| read(search, path, &mut it.take(most), layer + 1));
-                    false_starts += usize::from(outcome.is_some_and(|it| it.is_err()));
+                    let is_false = outcome.is_some_and(|it| it.is_err());
+                    false_starts += usize::from(is_false);
+                    !is_false
                 };
-                *until = if layer == 0 {
+                // A false start may have read over a true one.
+                let end = if layer == 0 {
                     let mut file = BufReader::new(File::open(path)?);
                     file.seek(SeekFrom::Start(at))?;
-                    open(&mut file, u64::MAX);
-                    file.stream_position()?
+                    open(&mut file, u64::MAX).then_some(file.stream_position()?)
                 } else {
                     let mut rest = Cursor::new(head);
-                    open(&mut rest, OF_AN_INNER_LAYER);
-                    at + rest.position()
+                    open(&mut rest, OF_AN_INNER_LAYER).then_some(at + rest.position())
                 };
+                *until = end.unwrap_or(at);
             }
         }
         if !has_more {
@@ -113,6 +126,10 @@ fn unpacked<'a>(head: &[u8], packed: &'a mut dyn BufRead) -> Option<Box<dyn Read
     let number = |at| Some(u64::from(u16::from_le_bytes(*head.get(at..)?.first_chunk()?)));
     Some(match head {
         [0x1f, ..] => Box::new(GzDecoder::new(packed)),
+        [0x78, ..] => Box::new(ZlibDecoder::new(packed)),
+        [0xfd, ..] => Box::new(lzma_rust2::XzReader::new(packed, false)),
+        [b'B', ..] => Box::new(bzip2::bufread::BzDecoder::new(packed)),
+        [0x04, ..] => Box::new(lz4_flex::frame::FrameDecoder::new(packed)),
         [b'P', ..] => {
             // The header has the method at 8, and the lengths of the two fields that follow it at 26 and 28.
             number(8).filter(|method| *method == DEFLATE)?;

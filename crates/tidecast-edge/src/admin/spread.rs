@@ -66,27 +66,8 @@ impl<'a> Spread<'a> {
             }
         };
         tokio::select! {
-            outcome = self.follow(progress) => outcome,
+            outcome = follow(&self.copies, progress) => outcome,
             error = supply => Err(error.into()),
-        }
-    }
-
-    async fn follow(&self, progress: &mut dyn FnMut(Progress)) -> Result<Vec<EdgeId>, Error> {
-        let mut changes = self.copies.subscribe();
-        loop {
-            let (mut copies, called) = (changes.borrow_and_update().clone(), Instant::now());
-            progress(copies.progress());
-            // Nothing is sent while the caller holds this thread up, so that time is not the edges' fault.
-            let held_up = called.elapsed();
-            copies.grew += held_up;
-            self.copies.send_if_modified(|copies| {
-                copies.grew += held_up;
-                false
-            });
-            if let Some(outcome) = copies.outcome() {
-                return outcome;
-            }
-            let _ = timeout(RETRY, changes.changed()).await;
         }
     }
 
@@ -134,6 +115,29 @@ impl<'a> Spread<'a> {
         }
         let _ = timeout(EDGE_WAIT, answer::<Done>(&mut receive)).await;
         Ok(())
+    }
+}
+
+/// Reports progress until a majority have the object, or never will.
+async fn follow(
+    shared: &watch::Sender<Copies>,
+    progress: &mut dyn FnMut(Progress),
+) -> Result<Vec<EdgeId>, Error> {
+    let mut changes = shared.subscribe();
+    loop {
+        let (mut copies, called) = (changes.borrow_and_update().clone(), Instant::now());
+        progress(copies.progress());
+        // Nothing is sent while the caller holds this thread up, so that time is not the edges' fault.
+        let held_up = called.elapsed();
+        copies.grew += held_up;
+        shared.send_if_modified(|copies| {
+            copies.grew += held_up;
+            false
+        });
+        if let Some(outcome) = copies.outcome() {
+            return outcome;
+        }
+        let _ = timeout(RETRY, changes.changed()).await;
     }
 }
 
@@ -289,6 +293,7 @@ impl Copies {
 
 #[cfg(test)]
 mod tests {
+    use futures_util::FutureExt;
     use tidecast_wire::ids::ObjectId;
 
     use super::*;
@@ -304,5 +309,16 @@ mod tests {
             assert_eq!(copies.upload_target(&in_vain).unwrap().0, expected);
             *in_vain.entry(expected).or_default() += 1;
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn time_in_a_report_of_progress_does_not_count_against_the_edges() {
+        let layout = Layout::new(ObjectId([1; 32]), 1 << 20, 16).unwrap();
+        let (edges, began) = ([(EdgeId(0), Ok(CopyState::Filling { blocks: 1 }))], Instant::now());
+        let copies = watch::Sender::new(Copies { layout, edges: edges.into(), grew: began });
+        let mut delay = 2 * FLEET_WAIT;
+        let mut report = |_| _ = tokio::time::advance(std::mem::take(&mut delay)).now_or_never();
+        assert!(matches!(follow(&copies, &mut report).await, Err(Error::NotStored { .. })));
+        assert!((3 * FLEET_WAIT..4 * FLEET_WAIT).contains(&began.elapsed()));
     }
 }

@@ -102,7 +102,10 @@ impl Model {
                     old.builds.iter().filter(|it| !new.builds.contains(it) && !is_put_off(**it));
                 let touched = left.copied().chain(old.next.map(|next| next.0)).chain([build]);
                 touched.filter(|it| is_unreleased(&before, *it)).for_each(|it| self.hold(it, now));
-                self.embargoes[build][branch] = 0;
+                // One that overlaps the withdrawal of the coming build is as cautious as the withdrawal.
+                if old.next.is_none_or(|next| !self.builds[next.0].withdrawn) {
+                    self.embargoes[build][branch] = 0;
+                }
                 let release_at = &mut self.builds[build].release_at;
                 (*release_at, self.branches[branch]) = (at.max(now).min(*release_at), new);
             }

@@ -5,6 +5,7 @@ use tidecast_wire::ids::Name;
 
 use super::command::Intent;
 use super::edit::Edit;
+use super::guard::Subject;
 use super::releases::{Builds, first_arrival};
 use crate::error::Rejection;
 
@@ -27,6 +28,25 @@ impl Builds<'_> {
             }
             // Edges hold it until the index is listed.
             _ => Ok(Title { withdrawn: is_stale, ..part }),
+        }
+    }
+
+    /// Whichever is listed first, its preview or its index, settles whether a build is a preload.
+    pub fn check_preload(&self, name: &Name, intent: &Intent) -> Result<(), Rejection> {
+        let listed = |name: &Name| self.committed.titles.get(name).filter(|it| !it.is_reserved());
+        if self.committed.titles.contains_key(name) {
+            return Ok(());
+        }
+        if let Some(build) = name.owner().filter(|_| name.is_preview())
+            && let Some(index) = listed(&build)
+        {
+            return Err(Rejection::NameTaken { name: build, object: index.layout.object() });
+        }
+        match name.preview().filter(|it| listed(it).is_some()).zip(intent.parts.as_ref()) {
+            Some((preview, named)) if !named.contains(&preview) => {
+                Err(Rejection::Overtaken(Subject::Title(name.clone()).to_string()))
+            }
+            _ => Ok(()),
         }
     }
 

@@ -24,6 +24,7 @@ impl State {
         let is_newer = |it: &Subject| self.guard.last(it).any > seen;
         let edit = match edit {
             Edit::Publish(name, title) => {
+                builds.check_preload(&name, intent)?;
                 let title = self.listing(name.clone(), title)?;
                 let title = match name.owner() {
                     Some(it) => builds.part(&it, title, is_newer(&Subject::Title(it.clone())))?,

@@ -151,6 +151,17 @@ impl State {
         }
     }
 
+    /// The same for an edit that waits for the archive. A rollback then counts too, since the archive may take
+    /// the move that it undoes long before it.
+    pub(crate) fn anticipate(&mut self, restriction: &Edit) {
+        self.restrict(restriction);
+        if let Edit::SetBranch { name, branch: Some(new), now, .. } = restriction
+            && let Some(old) = self.catalogue().branches.get_mut(name)
+        {
+            old.go_back_with(new, *now);
+        }
+    }
+
     pub(super) fn make(&mut self, edit: &Edit) {
         match edit {
             Edit::Publish(name, title) => {

@@ -56,6 +56,15 @@ impl Branch {
         }
     }
 
+    /// Goes back to the build that `other` names, if that is an earlier one of its own.
+    pub fn go_back_with(&mut self, other: &Self, now: u64) {
+        let kept = self.builds.iter().position(|build| Some(build) == other.current(now));
+        if let Some(kept) = kept.filter(|_| self.current(now) != other.current(now)) {
+            self.builds.truncate(kept + 1);
+            self.next.take_if(|next| next.at <= now);
+        }
+    }
+
     /// The same branch, with a move whose time has come among its builds.
     pub fn settled(mut self, now: u64) -> Self {
         if let Some(Move { build, .. }) = self.next.take_if(|next| next.at <= now) {

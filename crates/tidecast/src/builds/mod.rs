@@ -12,8 +12,10 @@ use std::sync::Mutex;
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
+use jiff::Timestamp;
 use tidecast_builds::{Part, Release, Report, Task};
-use tidecast_edge::admin::{Client, PublishOptions};
+use tidecast_edge::admin::{Client, PublishOptions, Published};
+use tidecast_fleet::HELD;
 use tidecast_wire::ids::Name;
 
 use self::earlier::{Own, Shelf};
@@ -169,18 +171,7 @@ impl Publisher<'_> {
             Ok(published)
         };
         let published = (!choices.dry_run).then(upload).transpose()?;
-        if let Some(title) = published.as_ref().map(|published| &published.title)
-            && self.holds(choices)
-            && title.release_at <= Some(now(self.client))
-        {
-            note!(
-                "Warning: {} was published before, and stays released. To keep it from players, reschedule or withdraw it",
-                self.name
-            );
-        }
-        if published.as_ref().is_some_and(|it| it.rescheduled) && self.holds(choices) {
-            note!("{} had a release time, and now waits for a branch instead", self.name);
-        }
+        published.iter().filter(|_| self.holds(choices)).for_each(|it| self.report_hold(it));
         Ok(Summary {
             name: self.name.clone(),
             build: build.id().to_string(),
@@ -191,6 +182,24 @@ impl Publisher<'_> {
             rollbacks,
             published,
         })
+    }
+
+    fn report_hold(&self, published: &Published) {
+        let name = self.name;
+        match published.title.release_at {
+            Some(HELD) if published.rescheduled => {
+                note!("{name} had a release time, and now waits for a branch instead")
+            }
+            Some(HELD) => {}
+            Some(at) if at > now(self.client) => note!(
+                "Warning: a branch names {name} or is to move to it, so it is released at {}. \
+                 To keep it from players, reschedule or withdraw it",
+                Timestamp::from_second(at as i64).unwrap_or(Timestamp::MAX)
+            ),
+            _ => note!(
+                "Warning: {name} was published before, and stays released. To keep it from players, reschedule or withdraw it"
+            ),
+        }
     }
 }
 

@@ -231,6 +231,17 @@ fn a_rollback_does_not_release_a_build_that_was_put_off() {
 }
 
 #[test]
+fn a_hold_that_a_branch_defeats_names_the_time_of_the_release() {
+    let (work, _up) = Workdir::with_fleet();
+    publish_small(&work, "game-1", "");
+    work.run("branch set --fleet fleet live game-1");
+    work.run("reschedule --fleet fleet game-1 --release-in 1d");
+    let mut hold = work.start("publish --fleet fleet small --name game-1 --hold");
+    hold.succeed();
+    assert!(hold.printed().contains("so it is released at 20"), "{}", hold.printed());
+}
+
+#[test]
 fn a_running_install_with_a_branchs_token_follows_a_rollback() {
     let (work, _up) = Workdir::with_fleet();
     publish_small(&work, "game-1", "--no-patches");

@@ -1,5 +1,10 @@
 //! Private keys that have found their way into something that is published.
 
+use std::io::Write;
+
+use flate2::Compression;
+use flate2::write::{DeflateEncoder, ZlibEncoder};
+
 use crate::harness::Workdir;
 
 const OURS: &str = "one of Tidecast's private keys";
@@ -38,6 +43,7 @@ fn a_key_that_tidecast_made_is_refused_under_any_name_and_in_any_form() {
         "echo key: $(base64 -w0 ci/admin.key) >build/x",
         "seq 999999 >first; tar czf build/x first ci",
         "python3 -m zipfile -c inner.zip ci; tar czf build/x inner.zip",
+        "seq 9999 >first; tar cJf build/x first ci",
         "truncate -s 70M build/x; cat ci/admin.key >>build/x",
     ] {
         build_with(&work, script);
@@ -85,4 +91,46 @@ fn a_key_is_found_after_a_million_pixels_that_each_look_like_the_start_of_a_gzip
     std::fs::write(work.path("grass"), [0x1f, 0x8b, 0x08].repeat(1 << 20)).unwrap();
     build_with(&work, "(cat grass; head -c 1M /dev/zero; gzip <fleet/admin.key) >build/x");
     work.refuse("publish --fleet fleet build --name game-1", OURS);
+}
+
+#[test]
+fn a_key_is_found_in_a_pack_of_zlib_lz4_or_bzip2_entries() {
+    let (work, _up) = Workdir::with_fleet();
+    // What comes first keeps LZ4 from copying the key as it is.
+    let key = std::fs::read(work.path("fleet/admin.key")).unwrap();
+    let entry = [&key[60..], b"#", &key[..70], b"#", &key].concat();
+    let mut zlib = ZlibEncoder::new(Vec::new(), Compression::default());
+    let mut lz4 = lz4_flex::frame::FrameEncoder::new(Vec::new());
+    let mut bzip2 = bzip2::write::BzEncoder::new(Vec::new(), Default::default());
+    zlib.write_all(&entry).and(lz4.write_all(&entry)).and(bzip2.write_all(&entry)).unwrap();
+    // It looks like zlib with 20 stored bytes, which cover the start of the entry.
+    let false_start = b"\x78\x9c\x01\x14\x00\xeb\xff".to_vec();
+    for packed in [zlib.finish().unwrap(), lz4.finish().unwrap(), bzip2.finish().unwrap()] {
+        std::fs::write(work.path("pack"), [false_start.clone(), packed].concat()).unwrap();
+        work.refuse("publish --fleet fleet pack --name pack", OURS);
+    }
+}
+
+/// A known issue. Nothing shows where such a stream starts.
+#[test]
+#[should_panic(expected = "the key was published")]
+fn a_key_is_found_in_compressed_data_that_has_no_header() {
+    let (work, _up) = Workdir::with_fleet();
+    let mut bare = DeflateEncoder::new(Vec::new(), Compression::default());
+    bare.write_all(&std::fs::read(work.path("fleet/admin.key")).unwrap().repeat(2)).unwrap();
+    std::fs::write(work.path("pack"), bare.finish().unwrap()).unwrap();
+    let mut publish = work.start("publish --fleet fleet pack --name pack");
+    assert!(!publish.end().success(), "the key was published");
+}
+
+/// A known issue. Nothing tells such a key from a game's own.
+#[test]
+#[should_panic(expected = "the key was published")]
+fn a_key_of_an_earlier_release_is_known_by_itself() {
+    let (work, _up) = Workdir::with_fleet();
+    let old = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/version-4.tar.xz");
+    work.tool("tar", &["xf", old, "--one-top-level=old"]);
+    build_with(&work, "cp old/fleet/admin.key build/x");
+    let mut publish = work.start("publish --fleet fleet build --name game-1");
+    assert!(!publish.end().success(), "the key was published");
 }

@@ -186,3 +186,18 @@ fn a_studios_folder_works_after_up_has_started_again() {
         work.run("get --fleet ci game-1 -o copy --timeout 20s");
     });
 }
+
+/// A known issue. Edges store an object once, whoever lists it.
+#[test]
+#[should_panic(expected = "it was told that the edges hold the file")]
+fn it_cannot_tell_that_the_edges_hold_a_file_of_anothers() {
+    let (work, _up) = Workdir::with_fleet();
+    work.run("certificate issue-studio --fleet fleet game --dir ci");
+    work.publish("rival-file", 50_000);
+    let mut publish = work.start("publish --fleet ci rival-file --name game-file");
+    publish.end();
+    assert!(
+        !publish.printed().contains("only the operator"),
+        "it was told that the edges hold the file"
+    );
+}

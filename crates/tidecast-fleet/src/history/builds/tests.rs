@@ -44,7 +44,7 @@ impl Fleet {
     fn store(&mut self, edits: Vec<Edit>) {
         self.slot += 1;
         for edit in edits {
-            edit.restriction().iter().for_each(|it| self.served.restrict(it));
+            edit.restriction().iter().for_each(|it| self.served.anticipate(it));
             self.committed.decide(0, &Verdict::Made(edit), self.slot);
         }
         if !self.is_archive_down {
@@ -386,4 +386,28 @@ fn a_move_that_follows_an_embargo_outlasts_another_that_is_called_off() {
     fleet.set("beta", "new", SOON);
     fleet.set("live", "old", 0);
     assert_eq!([NOW, SOON].map(|at| fleet.out("new", at)), [0, 2]);
+}
+
+#[test]
+fn a_move_that_was_taken_back_is_not_made_while_the_archive_has_only_the_move() {
+    for at in [0, SOON] {
+        let mut fleet = Fleet::new();
+        fleet.publish("new", &[1], None);
+        fleet.set("live", "new", at);
+        (fleet.is_archive_down, fleet.now) = (true, SOON);
+        fleet.set("live", "old", 0);
+        assert_eq!(fleet.live(SOON), "old");
+        assert!(!fleet.shown().branches[&name("live")].has(&name("new")));
+    }
+}
+
+#[test]
+fn of_a_preload_and_a_plain_publish_that_race_for_a_name_the_later_is_refused() {
+    let mut fleet = Fleet::new();
+    let late = fleet.ask(listing(part("old", 0), None), Intent::default());
+    assert!(matches!(late, Err(Rejection::NameTaken { .. })), "{late:?}");
+    [0, 1].into_iter().for_each(|nth| fleet.edit(listing(part("new", nth), None)));
+    let plain = Intent { parts: Some([part("new", 1)].into()), ..Intent::default() };
+    let late = fleet.ask(listing(name("new"), None), plain);
+    assert!(matches!(late, Err(Rejection::Overtaken(_))), "{late:?}");
 }

@@ -59,7 +59,7 @@ impl Served {
             self.restricted = self.confirmed.clone();
         }
         for (_, edit) in chain.restrictions(self.restricted.head.slot + 1..=agreed.head.slot) {
-            self.restricted.restrict(&edit);
+            self.restricted.anticipate(&edit);
         }
         self.restricted.head = self.restricted.head.max(agreed.head);
         if host.breaks(Rule::GrantsWait) {
