@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `time_in_a_report_of_progress_does_not_count_against_the_edges` holds a report up on a simulated clock.
+**Test.** `time_in_a_report_of_progress_does_not_count_against_the_edges` holds a report up on a simulated clock. It was seen to fail without the fix.
