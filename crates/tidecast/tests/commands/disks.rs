@@ -23,14 +23,30 @@ fn stop_edge(up: &mut Running, edge: usize) {
     up.wait_to_print(&format!("edge-{edge}/edge.log) ended"));
 }
 
+fn rot_everywhere(work: &Workdir) {
+    for copy in [0, 1, 2].map(|edge| copy_on(work, edge)) {
+        let data = File::options().write(true).open(copy.join("data")).unwrap();
+        data.write_all_at(b"rot, rot, rot", 1_000_000).unwrap();
+    }
+}
+
+#[test]
+fn a_block_that_is_bad_on_every_edge_leaves_no_download_by_multicast_hanging() {
+    let (work, _up) = Workdir::with_fleet();
+    let object = work.publish("patch", 3_000_000);
+    rot_everywhere(&work);
+    let mut get = work.start("get --fleet fleet patch -o copy --wait");
+    match get.end().success() {
+        true => assert_eq!(work.hash("copy"), object),
+        false => assert!(get.printed().contains("must publish it again"), "{}", get.printed()),
+    }
+}
+
 #[test]
 fn a_block_that_is_bad_on_every_edge_ends_a_download_until_it_is_published_again() {
     let (work, _up) = Workdir::with_fleet();
     let object = work.publish("patch", 3_000_000);
-    for copy in [0, 1, 2].map(|edge| copy_on(&work, edge)) {
-        let data = File::options().write(true).open(copy.join("data")).unwrap();
-        data.write_all_at(b"rot, rot, rot", 1_000_000).unwrap();
-    }
+    rot_everywhere(&work);
     // Channels are sent from the precoded rows, which are sound, and could finish first.
     work.refuse(
         "get --fleet fleet patch -o copy --wait --unicast-only",
