@@ -14,3 +14,12 @@
 **Test.** `a_download_from_a_near_server_keeps_its_share_of_a_short_queue` wants over 0.4 on 16 simulated lines. Those lines gave 0.23 to 0.46 without the fix, 0.23 to 0.49 with only its first half, and 0.43 to 0.49 with both. On the kernel, 48 homes in 16 runs now leave TCP 0.40 to 0.51, at a load average of up to 96 on 32 cores. No bound was changed.
 
 **Cost.** Such a console takes longer, since it has only its share. On a policed line whose jitter holds a fifth of all samples for over 3.5 ms, it notices the other download's end only at its next search, which was not measured.
+
+## The other two tests of real homes
+
+These are not mended. With six runs at once on three or four cores, `shaped_lines_with_slow_leaves_are_served_by_multicast` failed 2 of 24 runs and `lines_that_slow_and_recover_stay_on_multicast` 4 of 24. One home's line then carried 1.31 to 1.33 copies. The logs show two ways.
+
+- The first climb measures 26 to 28 Mbit/s on a line of 23.7, probably as a late sender's burst passes the token bucket. The console then takes its own overflow for a link's ceiling.
+- The first climb measures 20.6, again and again to three figures, and the console believes in another download. That is what it would get if the line also carried 6.3 Mbit/s that it does not count. What that is was not found.
+
+Two fixes were tried and dropped. Starting the backlog anew when its queue falls broke three simulated tests, and still measured 27.8 once. Cutting again after a mild overflow passed those tests, but 6 of 84 runs failed under a heavier load, so it showed no gain.
