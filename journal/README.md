@@ -467,6 +467,7 @@ Each entry says how a bug showed, what caused it, what was tried and what the fi
 | [610](bug-610-application-waited-for-the-disk.md) | The application heard nothing, or could not read, while the disk was busy |
 | [611](bug-611-rows-kept-or-deleted-wrongly.md) | Rows were deleted, kept or missed for the wrong download |
 | [612](bug-612-early-read-back.md) | The early read-back missed late rot, and its lease hung other programs |
+| [613](bug-613-folder-that-cannot-be-listed.md) | A download failed in a folder that can't be listed |
 | [650](bug-650-add-on-deleted-the-game.md) | An add-on deleted the game that it was installed into |
 | [651](bug-651-stale-record-deleted-saves.md) | A record that had outlived its folder deleted the player's files |
 | [652](bug-652-guess-overwrote-a-save.md) | A copied folder was taken for the wrong build, and lost a save |
@@ -489,6 +490,11 @@ Each entry says how a bug showed, what caused it, what was tried and what the fi
 | [669](bug-669-preload-was-not-used.md) | A preload was thrown away, or left most of the download for the release |
 | [670](bug-670-each-part-started-with-one-token.md) | A refused renewal or an expiry ended an update between its parts |
 | [671](bug-671-moved-folder-was-not-rolled-back.md) | A folder that had moved without its record was not rolled back exactly |
+| [672](bug-672-product-code-passed-for-a-version.md) | A game deleted another whose name differed only in a number |
+| [673](bug-673-sparse-save-under-an-old-journal.md) | A sparse save was taken for a pack that 0.5 had half freed |
+| [674](bug-674-rename-replaced-a-new-file.md) | On FUSE and NFS, a rename replaced a file that had just been made |
+| [675](bug-675-long-save-was-repaired.md) | A save that had grown past 64 MiB was wiped as damage |
+| [676](bug-676-preload-deleted-an-unfinished-update.md) | A preload deleted the bytes of an update that had begun |
 | [700](bug-700-parts-outlive-their-build.md) | A build's parts were served after its withdrawal, or kept another release time |
 | [701](bug-701-confirmed-rollback-is-lost.md) | A confirmed rollback was undone by a move that was scheduled just after it |
 | [702](bug-702-skipped-edits.md) | A command that looked needless wrote nothing, and an older one then won |
@@ -509,6 +515,15 @@ Each entry says how a bug showed, what caused it, what was tried and what the fi
 | [717](bug-717-status-waits-for-a-preload.md) | `status --wait` waited for a relay to fetch a preload's index |
 | [718](bug-718-no-patch-from-the-newest.md) | There was no patch from a build that had been published with `--no-patches` |
 | [719](bug-719-putting-off-undoes-a-withdrawal.md) | Putting a title off defeated a withdrawal that voters brought back |
+| [720](bug-720-commands-with-no-order.md) | Seven seeds in which a studio's commands had no order |
+| [721](bug-721-build-of-an-outage-goes-out-early.md) | A build that was published in an outage went out early |
+| [722](bug-722-called-off-move-cuts-an-embargo-short.md) | A move that was called off cut an embargo short |
+| [723](bug-723-half-confirmed-backlog.md) | A move that had been taken back was made when half of a backlog was confirmed |
+| [724](bug-724-half-a-move-in-the-list.md) | `branch list` showed half of a move |
+| [725](bug-725-patches-stay-withdrawn.md) | Patches stayed withdrawn though both of their builds were back |
+| [726](bug-726-refused-preload-spoils-a-build.md) | A preload that lost a race spoiled the build that won |
+| [727](bug-727-hold-with-no-warning.md) | A hold that a branch defeated gave no warning |
+| [728](bug-728-keys-in-more-compressed-forms.md) | `publish` missed keys in zlib, xz, bzip2 and LZ4 data |
 | [750](bug-750-founder-listens.md) | A restored first edge started alone, and served banned consoles |
 | [751](bug-751-removed-edge.md) | A removed edge started a second history |
 | [752](bug-752-lost-publishes.md) | A voter that returned dropped a confirmed publish, and repeated a withdrawal that had been undone |
@@ -529,6 +544,20 @@ Each entry says how a bug showed, what caused it, what was tried and what the fi
 | [767](bug-767-older-grant.md) | Seeding from the older of two histories dropped a ban of the newer |
 | [768](bug-768-slow-starts.md) | A long list or a restart of the archive's machine held up a start |
 | [769](bug-769-backlog.md) | A leader confirmed nothing of a backlog until it had written all of it |
+| [770](bug-770-founder-ignored-a-removed-edge.md) | A founder ignored a removed edge that had the later history |
+| [771](bug-771-older-withdrawal-beat-a-later-publish.md) | Seeding from an older history deleted a title that the newer had published again |
+| [772](bug-772-moves-refused-and-misadvised.md) | A second move was refused, and a move in a mixed fleet advised an outage |
+| [773](bug-773-old-damaged-batch.md) | A damaged batch stopped a cold start, however old it was |
+| [774](bug-774-histories-ordered-by-a-guess.md) | An old `unrevoke` undid a newer ban, if the older history had a seeding in it |
+| [775](bug-775-reused-edge-number.md) | An edge brought back no ban once its number had gone to another machine |
+| [776](bug-776-vote-without-the-archive.md) | An edge that could not read the archive got a vote, and nothing was confirmed any more |
+| [777](bug-777-only-a-removed-voter-left.md) | `continue-without` left only a voter that was being removed |
+| [778](bug-778-edge-cut-from-the-leader.md) | An edge that reached every voter but the leader served nobody |
+| [779](bug-779-download-hangs-when-numbers-fall.md) | A running download hung after a restore that made epoch numbers fall |
+| [780](bug-780-move-with-no-voter-to-spare.md) | After a move, a fleet with no voter to spare stopped from its first restart until its last |
+| [781](bug-781-stale-folder-moved-the-archive-back.md) | A folder that had missed a move could move the archive back unasked |
+| [782](bug-782-three-that-stay-open.md) | Three faults of the fleet that stay open |
+| [783](bug-783-excuses-of-the-fleets-seeds.md) | The fleet's tests excused more than the manual does |
 | [820](bug-820-folder-misses-lost-changes.md) | The fleet's folder did not always show that the fleet had lost changes |
 | [821](bug-821-folder-as-second-truth.md) | Commands trusted a folder's old list of edges |
 | [822](bug-822-root-shuts-the-owner-out.md) | One command as root shut a folder's owner out |
@@ -554,6 +583,12 @@ Each entry says how a bug showed, what caused it, what was tried and what the fi
 | [842](bug-842-unit-and-package.md) | An edge's unit hung on a dead mount, and the package lacked what buckets need |
 | [843](bug-843-counts-die-with-an-edge.md) | Counts of downloads died with an edge or its disk |
 | [844](bug-844-issue-admin-gives-a-revoked-certificate.md) | `issue-admin` replaced a good key with a revoked one |
+| [845](bug-845-migration-from-old-copies-drops-a-ban.md) | A migration from old copies of the logs dropped a ban |
+| [846](bug-846-fleet-without-a-token-key-reads-as-ready.md) | A fleet that trusted no token key read as ready |
+| [847](bug-847-watch-misses-lost-changes.md) | `watch` showed nothing to do for a fleet that had lost changes |
+| [848](bug-848-forced-revocation-exits-0.md) | A forced revocation exited 0, though nothing had confirmed it |
+| [849](bug-849-stale-folder-issues-a-revoked-certificate.md) | An old copy of the fleet's folder issued a certificate that was revoked already |
+| [850](bug-850-removed-edges-counts-leave.md) | A removed edge's counts left with it |
 | [870](bug-870-grace-for-downloads-that-never-began.md) | An expired token started a download |
 | [871](bug-871-gateway-lends-tokens.md) | A gateway lent one client's token to another |
 | [872](bug-872-woken-gateway-serves-a-withdrawn-title.md) | A gateway that woke from a pause served a withdrawn title |
@@ -567,6 +602,19 @@ Each entry says how a bug showed, what caused it, what was tried and what the fi
 | [880](bug-880-ipv6-data-with-no-checksum.md) | A console heard nothing from a repeater that sends no checksums |
 | [881](bug-881-gateway-never-finishes-a-check.md) | A gateway never finished checking a stored title |
 | [882](bug-882-in-place-refuses-a-long-name.md) | `get --in-place` refused a long name |
+| [883](bug-883-one-full-disk-refused-a-list.md) | One full disk and a busy voter got a list of bans refused |
+| [884](bug-884-seeding-dropped-a-repeated-list.md) | Mending a restore dropped a ban that was part of a repeated list |
+| [885](bug-885-edge-that-cannot-start-blocks-bans.md) | An edge that could not start blocked every ban |
+| [886](bug-886-slow-callback-fails-a-publish.md) | A slow report of progress failed a publish |
+| [887](bug-887-script-dates-keys-late.md) | A test of lockout dated keys by when it read them |
+| [888](bug-888-strangers-revoked-token.md) | Another identity's revoked token ended a download |
+| [889](bug-889-gateways-grace.md) | A gateway gave the grace to the wrong clients |
+| [890](bug-890-relay-counts-its-blocks-twice.md) | A relay with enough room filled by unicast |
+| [891](bug-891-title-in-memory-stalls.md) | A title that a gateway served through memory all but stopped |
+| [892](bug-892-anycast-repeater-is-shunned.md) | A console gave up an anycast repeater for good |
+| [893](bug-893-rotten-block-cuts-its-response.md) | A rotten block cut the response that read it |
+| [894](bug-894-ninth-token-drops-the-first.md) | A gateway dropped a title's token after eight more were written |
+| [895](bug-895-memory-takes-another-names-blocks.md) | A gateway's memory went by another name's block size |
 | [900](bug-900-lists-stop-every-limited-edge.md) | Lists that raced stopped every edge with a limit on memory |
 | [901](bug-901-repeated-list-aborts-edges.md) | A list that was revoked daily aborted limited edges |
 | [902](bug-902-list-fills-the-disks.md) | A long list filled the disks, and then nothing could be withdrawn |
@@ -579,8 +627,21 @@ Each entry says how a bug showed, what caused it, what was tried and what the fi
 | [909](bug-909-new-map-floods-a-link.md) | A new map flooded a full link |
 | [910](bug-910-joins-were-refused-last.md) | An edge that was out of CPU took joins, and sent keys too late |
 | [911](bug-911-lone-edge-is-found-late.md) | The one edge of 24 that ran was found late through loss |
+| [912](bug-912-an-estimate-stopped-edges.md) | Edges stopped for an estimate, with memory to spare |
+| [913](bug-913-dead-edge-blocks-bans.md) | An edge that could not start blocked every ban |
+| [914](bug-914-refused-indexes-were-offered-for-ever.md) | Indexes that found no room were offered for ever |
+| [915](bug-915-crowd-and-history-counted-the-same-memory.md) | An edge's crowd and its history each counted all of its spare memory |
+| [916](bug-916-pass-holder-cannot-finish.md) | A member with only a key pass could not finish in a full fleet |
+| [917](bug-917-refusals-waited-for-the-window.md) | Five consoles that shared 200 kbit/s could hear nothing for over 10 s |
+| [918](bug-918-probes-ignored-the-edge-that-had-answered.md) | Heavy loss as edges die, a second try |
+| [919](bug-919-busy-homes-cut-a-backbone.md) | Three busy homes cut a healthy backbone |
+| [920](bug-920-list-under-an-old-leader-stops-edges.md) | While 0.5 led, a list stopped upgraded edges in control groups |
+| [942](bug-942-branch-token-outlasts-a-rollback.md) | A branch's token went on getting a build that the branch had left |
 | [950](bug-950-a-burst-keeps-a-link-cut.md) | Bursts of loss on one home's line kept a link cut long after its trouble |
-| [883](bug-883-one-full-disk-refused-a-list.md) | One full disk and a busy voter got a list of bans refused |
-| [884](bug-884-seeding-dropped-a-repeated-list.md) | Mending a restore dropped a ban that was part of a repeated list |
-| [885](bug-885-edge-that-cannot-start-blocks-bans.md) | An edge that could not start blocked every ban |
-| [886](bug-886-slow-callback-fails-a-publish.md) | A slow report of progress failed a publish |
+| [951](bug-951-tcp-share-of-a-short-queue.md) | A download from a near server was left a third of a short queue's line |
+| [952](bug-952-stop-just-after-a-join.md) | A download that was stopped just after a join kept that group |
+| [953](bug-953-returning-changes.md) | An edge brought back changes other than as they were meant |
+| [958](bug-958-voters-copies.md) | `drain` counted copies that no edge can fetch |
+| [959](bug-959-commands-that-are-run-again.md) | Three commands on keys and certificates that exited 0 wrongly |
+| [980](bug-980-head-with-no-body.md) | A gateway sends a head, and then no byte for over 10 s |
+| [981](bug-981-audit-excused-too-much.md) | The audit excused more than the manual does |

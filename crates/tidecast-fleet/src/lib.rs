@@ -22,7 +22,8 @@ mod tests;
 mod transport;
 mod wall_clock;
 
-pub use archive::{Archive, ArchiveError, Following, Move};
+pub use archive::following::Following;
+pub use archive::{Archive, ArchiveError, Move};
 pub use codec::Malformed;
 pub use copy::{COPY_FILE, LocalCopy};
 pub use error::{Error, Rejection};

@@ -7,7 +7,7 @@
 //! too. No one else can take those, since a writer creates an object only after it has seen all of the one before.
 //! Only a put from before a rollback of the archive can land among them, and the batch then counts.
 
-mod following;
+pub mod following;
 mod succession;
 
 use std::collections::BTreeMap;
@@ -20,7 +20,6 @@ use futures_util::{FutureExt, StreamExt, TryStreamExt, stream};
 use tidecast_archive::{Created, Store};
 use tidecast_trust::ArchiveKey;
 
-pub use self::following::Following;
 use crate::history::chain::{BadEntry, Chain, page};
 use crate::history::entry::{ArchiveId, Place, entry_name};
 use crate::history::memory::{MemoryLimit, fits};

@@ -11,7 +11,8 @@ use tidecast_wire::time::Time;
 use tokio::sync::mpsc;
 
 use super::handle::Event;
-use crate::archive::{ArchiveRequest, Following};
+use crate::archive::ArchiveRequest;
+use crate::archive::following::Following;
 use crate::copy::{CopyWrite, LocalCopy};
 use crate::error::Error;
 use crate::node::{Answer, Host, Input, Message};
