@@ -1,7 +1,6 @@
 //! The application's side of a download: its storage and its event handler.
 //!
-//! Either may wait for a disk, so they run on the thread that called the download, and the network
-//! runs on another, which never waits for them.
+//! Either may wait for a disk, so the network runs on a thread of its own, which never waits for them.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -12,7 +11,7 @@ use std::{io, mem, panic, thread};
 use tidecast_wire::code::{Decoded, HashList};
 use tidecast_wire::ids::BlockIndex;
 
-use crate::long_call::telling;
+use crate::long_call::{Busy, telling};
 use crate::storage::{Finding, Inventory, KeptRows, Settings, Storage};
 use crate::worker::Wake;
 use crate::{Control, Event, Generation, Layout, ProvenBlock, ReceivedRow, Sink, SinkError};
@@ -92,6 +91,7 @@ impl<'a> Application<'a> {
     /// Runs `network` on another thread, and does its jobs until it has ended and none is left.
     pub fn serve<T: Send>(
         &mut self,
+        busy: &Busy,
         network: impl FnOnce(&mut dyn Jobs) -> T + Send,
     ) -> io::Result<T> {
         thread::scope(|scope| {
@@ -110,7 +110,9 @@ impl<'a> Application<'a> {
                 }
             };
             // The worker sends an empty batch for each result, so the two take turns.
-            for batch in batches.into_iter().map_while(|batch| batch) {
+            while let Ok(Some(batch)) =
+                batches.try_recv().or_else(|_| busy.resting(|| batches.recv()))
+            {
                 if batch.is_empty() {
                     self.poll_storage().flatten().into_iter().for_each(&answer);
                 }

@@ -13,7 +13,7 @@ use tidecast_wire::message::ALPN;
 
 use crate::application::{Application, Jobs};
 use crate::driver::{Driver, Observer, WAS_TUNNELLED};
-use crate::long_call::telling;
+use crate::long_call::{Busy, telling, telling_while};
 use crate::resolver::Resolver;
 use crate::scratch::temporary;
 use crate::storage::{KeptRows, Settings};
@@ -218,8 +218,8 @@ impl Download {
 
     /// Hands `sink` every block that it lacks, and tells `events` what happens meanwhile.
     ///
-    /// Both are called on this thread, while another serves the network. If they can't keep up,
-    /// the download slows down.
+    /// Both are called on this thread, unless the sink [allows another](Sink::as_send). The network has
+    /// its own. If they can't keep up, the download slows down.
     pub fn run(
         mut self,
         sink: &mut dyn Sink,
@@ -299,6 +299,22 @@ impl Download {
         sink: &mut dyn Sink,
         events: &mut dyn FnMut(Event),
     ) -> Result<(Summary, KeptRows), Error> {
+        let busy = &Busy::from_now();
+        if self.on_one_thread {
+            return self.fetch_here(sink, events, busy);
+        }
+        let fetch = |sink: &mut dyn Sink, events: &mut dyn FnMut(Event)| {
+            self.fetch_here(sink, events, busy)
+        };
+        telling_while(sink, events, || busy.has_lasted(), fetch)
+    }
+
+    fn fetch_here(
+        &mut self,
+        sink: &mut dyn Sink,
+        events: &mut dyn FnMut(Event),
+        busy: &Busy,
+    ) -> Result<(Summary, KeptRows), Error> {
         let config = self.config();
         let network = |jobs: &mut dyn Jobs| {
             let profile = &self.options.profile;
@@ -336,7 +352,7 @@ impl Download {
         let outcome = if self.on_one_thread {
             network(&mut application)
         } else {
-            application.serve(network)?
+            application.serve(busy, network)?
         };
         let rows = application.close()?;
         Ok((outcome?, rows))

@@ -70,7 +70,7 @@ pub trait Sink {
     fn old_versions_searched(&mut self) {}
 
     /// Return `Some(self)` to let any method be called on another thread. Events then go on while
-    /// [`Self::open`], [`Self::confirm`] or [`Self::finish`] takes long.
+    /// one takes long.
     fn as_send(&mut self) -> Option<&mut (dyn Sink + Send)> {
         None
     }

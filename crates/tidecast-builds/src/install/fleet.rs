@@ -75,11 +75,15 @@ enum Need {
 
 impl Fleet<'_> {
     pub fn fetch_index(&mut self) -> Result<Index> {
+        self.index_of(&self.options.name.clone(), Need::Essential)
+    }
+
+    fn index_of(&mut self, name: &Name, need: Need) -> Result<Index> {
         loop {
-            let download = self.download(self.options.name.clone(), false);
+            let download = self.download(name.clone(), false);
             // One byte more shows that a title is too long to be an index.
             let sink = RangeSink::new(slice::from_ref(&(0..Index::MAX_BYTES + 1)));
-            let transfer = self.spawn(download, sink, Need::Essential)?;
+            let transfer = self.spawn(download, sink, need)?;
             match self.collect(transfer) {
                 Err(error) if has_moved(&error) => {}
                 title => return Index::decode(&title?[0]),
@@ -190,6 +194,10 @@ impl Source for Fleet<'_> {
         let all = self.collect(transfer)?;
         all.iter().zip(ranges).try_for_each(|(bytes, range)| check_length(bytes.len(), range))?;
         Ok(all)
+    }
+
+    fn look_up(&mut self, name: &Name) -> Result<Index> {
+        self.index_of(name, Need::Foreign)
     }
 
     fn report(&mut self, stage: Stage, done: u64, total: u64) -> Result<()> {

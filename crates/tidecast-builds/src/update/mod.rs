@@ -106,6 +106,7 @@ impl<'a> Update<'a> {
     }
 
     fn run(&mut self) -> Result<usize> {
+        let overtaken = self.overtaken_preloads();
         let applied = if self.resume()? { 0 } else { self.advance()? };
         for repairs in 0.. {
             self.record()?;
@@ -116,7 +117,35 @@ impl<'a> Update<'a> {
                 Some(_) => self.travel(&[])?,
             }
         }
+        for preload in overtaken {
+            let _it_only_takes_room = preload.remove(&mut self.site.disk);
+        }
         self.site.disk.sync().map(|()| applied)
+    }
+
+    /// Those of earlier builds that are out or withdrawn, and that the branch is not still to move to. Only the
+    /// fleet can tell, since a hotfix too is published after the preload that it comes before.
+    fn overtaken_preloads(&mut self) -> Vec<Work> {
+        // A check should not wait for the fleet, and neither should a game that can't be played.
+        if self.journal.base.id() == self.index.build || self.journal.notes.is_binding {
+            return Vec::new();
+        }
+        let mut preloads = self.work.preloads_before(&mut self.site.disk, self.index.serial);
+        preloads.retain(|(_, name)| {
+            use tidecast_console::Error::Refused;
+            matches!(
+                self.site.source.look_up(name),
+                Ok(_) | Err(Error::Download(Refused(Refusal::Withdrawn)))
+            )
+        });
+        let next = self.request.branch.as_ref().and_then(Name::preview);
+        let is_passed = |preload: &Work| match next.as_ref().map(|it| self.site.source.look_up(it))
+        {
+            Some(Ok(next)) => Work::of(next.build) != *preload,
+            Some(Err(error)) => is_unavailable(&error),
+            None => true,
+        };
+        preloads.into_iter().map(|it| it.0).filter(is_passed).collect()
     }
 
     fn preload(&mut self) -> Result<()> {
@@ -131,7 +160,7 @@ impl<'a> Update<'a> {
         if self.journal.base.id() == self.index.build {
             return Ok(());
         }
-        self.work.make_for_preload(&mut self.site.disk, target)?;
+        self.work.make_for_preload(&mut self.site.disk, self.index, target)?;
         self.by_any_route(|this, patches| {
             for (_, part) in this.titles(patches) {
                 this.start(&part, patches).and_then(|()| this.site.source.finish())?;

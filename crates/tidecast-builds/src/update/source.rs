@@ -3,9 +3,10 @@
 use std::ops::Range;
 
 use minicbor::{Decode, Encode};
+use tidecast_wire::ids::Name;
 
 use crate::error::Result;
-use crate::index::Part;
+use crate::index::{Index, Part};
 
 /// Gives proven bytes of a build's titles, and downloads one whole title at a time.
 pub trait Source {
@@ -19,6 +20,8 @@ pub trait Source {
     fn stop(&mut self);
     /// Fetches only these bytes of a title.
     fn fetch(&mut self, part: &Part, ranges: &[Range<u64>]) -> Result<Vec<Vec<u8>>>;
+    /// Fetches another build's index or preview, and waits for no release and no token.
+    fn look_up(&mut self, name: &Name) -> Result<Index>;
     /// Says how many bytes of a stage are done. It fails if the update should end.
     fn report(&mut self, stage: Stage, done: u64, total: u64) -> Result<()>;
     /// Says that a file which differed from the build's is being replaced.

@@ -5,9 +5,11 @@
 //! *staged* files. Each of those is named by its number in the manifest, and has new pieces at their
 //! true offsets, with holes between. Each build on the way has a folder of staged files in there.
 
+use tidecast_wire::ids::Name;
+
 use crate::disk::{Change, Disk, Stat, remove_all};
 use crate::error::{Error, Result};
-use crate::index::Part;
+use crate::index::{Index, Part};
 use crate::manifest::{BuildId, Entry, WORK, folded, join};
 
 pub const JOURNAL: &str = ".tidecast/journal";
@@ -99,13 +101,33 @@ impl Work {
 
     /// Makes it, and marks it to outlast updates to other builds. A folder keeps one preload, besides
     /// that of `target` while a journal needs it.
-    pub fn make_for_preload(&self, disk: &mut dyn Disk, target: BuildId) -> Result<()> {
+    pub fn make_for_preload(
+        &self,
+        disk: &mut dyn Disk,
+        preview: &Index,
+        target: BuildId,
+    ) -> Result<()> {
         self.make(disk)?;
         let needed = disk.stat(JOURNAL)?.map(|_| Self::of(target));
         for other in self.others(disk, true)?.iter().filter(|it| Some(*it) != needed.as_ref()) {
             remove_all(disk, &other.0)?;
         }
-        disk.change(&join(&self.0, PRELOAD_MARK), Change::Resize(0))
+        let mark = minicbor::to_vec((preview.serial, &preview.full.owner));
+        disk.change(
+            &join(&self.0, PRELOAD_MARK),
+            Change::Write(0, &mark.expect("a vector takes anything")),
+        )
+    }
+
+    /// The preloads of builds that came before this serial, with their names. Those of 0.5 say neither.
+    pub fn preloads_before(&self, disk: &mut dyn Disk, serial: u64) -> Vec<(Self, Name)> {
+        let others = self.others(disk, true).unwrap_or_default();
+        Vec::from_iter(others.into_iter().filter_map(|other| {
+            let mut mark = [0; 2 * Name::MAX_BYTES];
+            let _it_is_shorter = disk.read(&join(&other.0, PRELOAD_MARK), 0, &mut mark);
+            let (own, name): (u64, Name) = minicbor::decode(&mark).ok()?;
+            (own < serial).then_some((other, name))
+        }))
     }
 
     pub fn is_preload(&self, disk: &mut dyn Disk) -> Result<bool> {

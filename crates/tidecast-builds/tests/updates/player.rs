@@ -8,7 +8,7 @@ use std::ops::Range;
 use tidecast_builds::internals::{
     Change, Disk, Proven, Request, Room, Source, Stat, Traces, User, preload, update,
 };
-use tidecast_builds::{Error, Part, Replaced, Stage};
+use tidecast_builds::{Error, Index, Part, Replaced, Stage};
 use tidecast_console::{Name, Refusal};
 
 use crate::memory_disk::MemoryDisk;
@@ -265,6 +265,11 @@ impl<D: Disk> Source for Line<'_, '_, D> {
             (self.title(part)?, ranges.iter().filter(|it| it.start >= part.frames_at));
         self.player.0.borrow_mut().costs.fetched += frames.map(|it| it.end - it.start).sum::<u64>();
         Ok(ranges.iter().map(|range| cut(title, range)).collect())
+    }
+
+    fn look_up(&mut self, name: &Name) -> Result<Index, Error> {
+        let answer = self.studio.answers.get(name).copied().unwrap_or(Err(Refusal::NotReleased));
+        Ok(self.studio.indexes[answer.map_err(tidecast_console::Error::Refused)?].clone())
     }
 
     fn report(&mut self, _: Stage, done: u64, total: u64) -> Result<(), Error> {

@@ -1,5 +1,7 @@
 //! Builds that are downloaded before their keys.
 
+use tidecast_console::{Name, Refusal};
+
 use crate::player::Player;
 use crate::studio::Studio;
 use crate::tree::{MIB, Tree, noise};
@@ -95,5 +97,28 @@ fn the_next_preload_spares_the_files_of_an_update_that_has_begun_to_use_the_last
             let own = format!(".tidecast/{:.16}", studio.indexes[2].build);
             assert_eq!(player.tree().without(&own), before, "at step {fuse}");
         }
+    }
+}
+
+#[test]
+fn a_preload_goes_once_a_later_build_has_overtaken_it_and_no_sooner() {
+    let trees = ["0", "1", "2", "3"].map(|it| Tree::of(&[("main.pak", 90_000)]).file("game", it));
+    let mut studio = Studio::with_preload(&trees.each_ref(), 1, Some(2));
+    let live: Name = "live".parse().unwrap();
+    for (answer, is_awaited, wanted, stays) in [
+        (Ok(2), false, 3, false),
+        (Err(Refusal::Withdrawn), false, 3, false),
+        (Err(Refusal::NotReleased), false, 3, true),
+        (Err(Refusal::NotEntitled), false, 3, true),
+        (Ok(2), true, 3, true),
+        (Ok(2), false, 1, true),
+    ] {
+        studio.answers = [("v2".parse().unwrap(), answer)].into();
+        studio.answers.extend(is_awaited.then(|| (live.preview().unwrap(), Ok(2))));
+        let mut player = Player::with(&studio, 0);
+        player.request.branch = Some(live.clone());
+        player.preload(&studio, 2);
+        player.get(&studio, wanted);
+        assert_eq!(player.tree() != trees[wanted], stays, "{answer:?}, {is_awaited}, {wanted}");
     }
 }

@@ -6,6 +6,7 @@ use std::fs;
 use tempfile::TempDir;
 use tidecast_builds::internals::Folder;
 use tidecast_builds::{Build, Index, OutwardLinks, Release, Report};
+use tidecast_console::Refusal;
 use tidecast_wire::ids::Name;
 
 use crate::tree::Tree;
@@ -17,6 +18,8 @@ pub struct Studio {
     pub titles: HashMap<Name, Vec<u8>>,
     pub indexes: Vec<Index>,
     pub trees: Vec<Tree>,
+    /// The number of the index that a look-up gives. Other names are not released.
+    pub answers: HashMap<Name, Result<usize, Refusal>>,
 }
 
 impl Studio {

@@ -108,6 +108,7 @@ fn a_cancelled_download_keeps_its_progress() {
 struct HangingDisk {
     sink: FileSink,
     gate: Arc<Mutex<Receiver<()>>>,
+    may_move: bool,
 }
 
 struct HangingScratch(Arc<dyn Scratch>, Arc<Mutex<Receiver<()>>>);
@@ -152,6 +153,10 @@ impl Sink for HangingDisk {
             .scratch(layout)?
             .map(|it| Arc::new(HangingScratch(it, self.gate.clone())) as _))
     }
+
+    fn as_send(&mut self) -> Option<&mut (dyn Sink + Send)> {
+        if self.may_move { Some(self) } else { None }
+    }
 }
 
 #[test]
@@ -160,7 +165,8 @@ fn a_disk_that_hangs_pauses_the_download_and_loses_nothing() {
     let object = work.publish("patch", 120_000_000);
     let (download, (go_on, gate)) = (download_of(&work, "patch"), mpsc::channel());
     let gate = Arc::new(Mutex::new(gate));
-    let mut disk = HangingDisk { sink: FileSink::new(work.path("copy")).unwrap(), gate };
+    let mut disk =
+        HangingDisk { sink: FileSink::new(work.path("copy")).unwrap(), gate, may_move: false };
     let control = download.control();
     let running = thread::spawn(move || download.run(&mut disk, &mut |_| {}));
     wait_for("the sink to be opened", || control.is_waiting_for_sink());
@@ -173,6 +179,26 @@ fn a_disk_that_hangs_pauses_the_download_and_loses_nothing() {
     assert!(control.is_waiting_for_sink());
     assert!(paused.channels == 0 && paused.received_bytes < 80_000_000, "{paused:?}");
 
+    drop(go_on);
+    running.join().unwrap().unwrap();
+    assert_eq!(work.hash("copy"), object);
+}
+
+#[test]
+fn an_application_is_told_of_a_write_that_hangs() {
+    let (work, _up) = Workdir::with_fleet();
+    let object = work.publish("patch", 100_000);
+    let (download, (go_on, gate)) = (download_of(&work, "patch"), mpsc::channel());
+    let (sink, gate) = (FileSink::new(work.path("copy")).unwrap(), Arc::new(Mutex::new(gate)));
+    let mut disk = HangingDisk { sink, gate: gate.clone(), may_move: true };
+    let (control, (tell, told)) = (download.control(), mpsc::channel());
+    go_on.send(()).unwrap();
+    let running = thread::spawn(move || download.run(&mut disk, &mut |it| _ = tell.send(it)));
+    wait_for("a write", || control.progress().received_bytes > 0 && gate.try_lock().is_err());
+    told.try_iter().for_each(drop);
+    for word in ["word of the wait", "word that it goes on"] {
+        wait_for(word, || told.try_iter().any(|it| matches!(it, Event::Waiting(Wait::Storage))));
+    }
     drop(go_on);
     running.join().unwrap().unwrap();
     assert_eq!(work.hash("copy"), object);
