@@ -44,6 +44,8 @@ pub enum Status {
     InTheWay = 14,
     /// The folder holds a build that has nothing to do with this one. See the option `replace`.
     AnotherGame = 15,
+    /// A limit on the process's memory leaves too little for a download.
+    NoMemory = 16,
     /// The fleet refused, for a reason that has no status of its own, such as a full edge.
     Refused = 100,
     /// The token is malformed, or no key that the fleet trusts has signed it.

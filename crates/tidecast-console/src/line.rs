@@ -159,7 +159,8 @@ impl Line {
         self.shared().extra_memory = bytes.try_into().unwrap_or(usize::MAX);
     }
 
-    pub(crate) fn extra_memory(&self) -> usize {
+    /// What was last [offered](Self::offer_memory).
+    pub fn extra_memory(&self) -> usize {
         self.shared().extra_memory
     }
 

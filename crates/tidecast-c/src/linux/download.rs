@@ -38,11 +38,12 @@ pub unsafe extern "C" fn tidecast_download_new(
     // SAFETY: the header's rules.
     let make = || unsafe {
         let (client, options) = (required(client, "client")?, read_struct(options, "options")?);
+        let has_room_for_channels = super::memory::fit(client.line.extra_memory() as u64)?;
         let wanted = console::Options {
             profile: client.profile.clone(),
             token: text(options.token, "token")?.to_owned(),
             name: options.name()?,
-            multicast: options.unicast_only == 0,
+            multicast: options.unicast_only == 0 && has_room_for_channels,
         };
         let mut install = Install::new(wanted.clone()).on_line(&client.line);
         let mut download = console::Download::new(wanted).on_line(&client.line);

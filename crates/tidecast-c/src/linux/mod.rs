@@ -5,6 +5,7 @@ mod control;
 mod download;
 mod file;
 mod folder;
+mod memory;
 mod paused;
 mod storage;
 
