@@ -12,4 +12,12 @@
 
 **Cost.** A key has 48 bytes instead of 4. Heartbeats and relays' reports still name titles by number, so for a moment one can start a needless channel or name a relay that lacks the object. Neither can change a byte. The count of each title's consoles goes by number too, and ends with their sessions. The number is still a plain integer, so the compiler does not stop a new map from using it.
 
+These are the places that still go by number. A type that can't be a key would have to change all of them, and the messages between edges.
+
+| Where | What a reused number can do |
+|---|---|
+| The sender's `heartbeat.rs`, `lacking.rs`, `peers.rs` and `candidates.rs` | Start a needless channel, or choose another sender, until the next heartbeats |
+| Its `links/relays.rs`, `links/review.rs` and `relay_session.rs`, and the relay's `demand.rs` and `stock.rs` | Name a relay that lacks the object, or misjudge demand, until the next report |
+| Its `stats.rs` and `links/outcomes.rs` | Count a console for the wrong title |
+
 **Test.** `nothing_of_a_lost_title_is_served_for_the_one_that_takes_its_number` draws the moment, the name, the bytes and the channels. It checks the offer, the announced channel, and each packet's channel and number.

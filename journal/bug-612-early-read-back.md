@@ -24,4 +24,13 @@ A hard disk that gets its title by unicast or from a relay loses more: the earli
 
 A real download of 1,100 MiB at 400 Mbit/s to a modelled hard disk went from a stretch of 1.80 and 1.82 to 2.19 in three runs. That fails the earlier case `hard-disk-takes-twice`, which allows 1.85. We kept the fix, since a wrong file that is called verified is worse than a slow one.
 
+No design was found that passes that case and keeps this safety. The line needs 23.1 s, so the case allows 42.7 s. To find rot from any time before the end, every byte must be read after the last is written, which takes that disk 9.6 s. That leaves 33.1 s for the download itself, which takes about 41 s. Its limit is the pace of the sweeps, and not the read-back.
+
+| Other design | Why it was not built |
+|---|---|
+| Trust an early read for a minute | It misses rot that is found today, and needs the lease again to rule out other writers |
+| Watch for writers with inotify | That was bug 41 |
+| Send slow disks their titles by unicast | It gives up multicast for all of them |
+| Faster sweeps | A generation would have to take about a fifth less time. That is work on speed, and the only way that is left |
+
 **Test.** `a_block_that_rots_long_after_it_was_written_is_found` and `another_program_never_has_to_wait_to_open_the_partial_file`.

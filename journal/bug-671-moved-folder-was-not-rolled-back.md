@@ -10,4 +10,6 @@
 
 **Cost.** A folder that is copied far away by a tool that drops attributes still keeps those files, and so does one that is moved far away while its build is withdrawn. Nothing there tells them from the player's.
 
+Two more ways to mend that were weighed. An index never changes, so the fleet would need a new message that lists a build's successors, and it would have to hide those that are secret. A list of each user's installs would help only on the machine that the copy came from, and would have a library keep files outside the game. Neither was built.
+
 **Test.** `a_folder_that_has_moved_without_its_record_is_rolled_back_exactly`.
