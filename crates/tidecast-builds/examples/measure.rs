@@ -107,6 +107,13 @@ impl Source for Shelf<'_> {
 
     fn tell(&mut self, _: Replaced) {}
 
+    fn look_up(
+        &mut self,
+        _: &tidecast_wire::ids::Name,
+    ) -> Result<tidecast_builds::Index, tidecast_builds::Error> {
+        unreachable!("the folder has no preload")
+    }
+
     fn report(&mut self, _: Stage, _: u64, _: u64) -> Answer {
         if self.sampled.elapsed().as_millis() > 0 {
             self.least_free = self.least_free.min(free_bytes(self.folder));
