@@ -107,10 +107,7 @@ impl Source for Shelf<'_> {
 
     fn tell(&mut self, _: Replaced) {}
 
-    fn look_up(
-        &mut self,
-        _: &tidecast_wire::ids::Name,
-    ) -> Result<tidecast_builds::Index, tidecast_builds::Error> {
+    fn look_up(&mut self, _: &tidecast_wire::ids::Name) -> Answer<Index> {
         unreachable!("the folder has no preload")
     }
 

@@ -6,6 +6,7 @@ use std::num::NonZero;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
+use rustix::process::{Resource, getrlimit};
 use tidecast_net::{KernelSockets, Network, Sockets, now};
 use tidecast_profile::FLEET_SERVER_NAME;
 use tidecast_receiver::{Client, Config, Failure};
@@ -25,6 +26,8 @@ use crate::{
 
 /// A slow disk needs several seconds to read a title of this length.
 const SLOW_TO_CHECK: u64 = 256 << 20;
+/// Well over what a download and a small application have at once.
+const AMPLE_THREADS: u64 = 32;
 
 /// What to download, and as whom.
 #[derive(Clone)]
@@ -300,7 +303,10 @@ impl Download {
         events: &mut dyn FnMut(Event),
     ) -> Result<(Summary, KeptRows), Error> {
         let busy = &Busy::from_now();
-        if self.on_one_thread {
+        // This thread can be done without, and those of the network and of decodes can't.
+        let are_threads_scarce =
+            getrlimit(Resource::Nproc).current.is_some_and(|most| most < AMPLE_THREADS);
+        if self.on_one_thread || are_threads_scarce {
             return self.fetch_here(sink, events, busy);
         }
         let fetch = |sink: &mut dyn Sink, events: &mut dyn FnMut(Event)| {

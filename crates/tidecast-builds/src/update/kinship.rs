@@ -18,6 +18,9 @@ pub struct Names {
     /// Its index's [kin](crate::Index::kin).
     #[n(2)]
     pub kin: Vec<BuildId>,
+    /// Whether all that is known. A folder that 0.5 installed, or that has no record, may be from any branch.
+    #[n(3)]
+    pub are_whole: bool,
 }
 
 /// What the patches say of two builds. A link alone proves nothing, as `publish` links any builds whose
@@ -26,8 +29,8 @@ pub struct Names {
 pub struct Links {
     /// A patch or an index links the two.
     pub follows: bool,
-    /// Patches make most of the new build from the old one's bytes.
-    pub saves_half: bool,
+    /// About what share of the new build they make from the old one's bytes, wherever those have moved.
+    pub reused: f64,
 }
 
 /// How much of the old build's bytes, and of its files, something is true of.
@@ -40,7 +43,7 @@ struct Share {
 pub fn are_versions(
     (old, old_names): (&Manifest, &Names),
     (new, new_names): (&Manifest, &Names),
-    Links { follows, saves_half }: Links,
+    Links { follows, reused }: Links,
 ) -> bool {
     let family = |build: &Manifest, names: &Names| -> HashSet<_> {
         names.kin.iter().copied().chain([build.id()]).collect()
@@ -61,11 +64,17 @@ pub fn are_versions(
     let has_same_layout = same_path.bytes >= 0.5
         || same_path.files > 0.0 && like_path.bytes >= 0.75 && like_path.files >= 0.75;
 
-    if kept >= 0.5 {
+    // A branch's builds may change their names, as from `kestrel-beta-0.9` to `kestrel-1.0`.
+    let may_be_its_branch = !old_names.are_whole && new_names.branch.is_some();
+    let is_one_product = agree(product).filter(|_| !may_be_its_branch).or(agree(studio));
+
+    if kept >= 0.5 || reused * new.size().min(old.size()) as f64 > old.size() as f64 / 2.0 {
         true
+    } else if names.is_none() && !follows && kept == 0.0 {
+        false
     } else if agree(series) == Some(true) {
-        saves_half || kept + like_path.files > 0.0
-    } else if agree(product).or(agree(studio)) == Some(false) {
+        reused >= 0.5 || kept + like_path.files > 0.0
+    } else if is_one_product == Some(false) {
         // Two games have one layout if they have one engine. An index of 0.5 declares nothing, but only
         // `--from` linked such names.
         has_same_layout && follows && agree(|name| Some(stem(name).into())) == Some(false)

@@ -329,6 +329,7 @@ impl<'a> Update<'a> {
             build: Some(self.index.full.owner.clone()),
             branch: self.request.branch.clone(),
             kin: self.index.kin.clone().unwrap_or_default(),
+            are_whole: true,
         }
     }
 
@@ -361,7 +362,9 @@ impl<'a> Update<'a> {
                 follows: earlier.iter().any(|it| it.0 == id)
                     || cost.is_some()
                     || route((*build, id)).is_some(),
-                saves_half: cost.is_some_and(|cost| cost < (full.length - full.frames_at) / 2),
+                reused: cost.map_or(0.0, |cost| {
+                    1.0 - cost as f64 / (full.length - full.frames_at).max(1) as f64
+                }),
             };
             let mut known_as = self.journal.notes.names.iter().chain([&self.installed_as]);
             let is_version = |it| kinship::are_versions((old, it), (wanted, &names), links);

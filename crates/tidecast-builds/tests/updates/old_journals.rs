@@ -1,7 +1,7 @@
-//! Updates that version 0.5 began. It punched and mixed files under their own names.
+//! Folders that version 0.5 installed, and updates that it began. It punched and mixed files under their own names.
 
-use tidecast_builds::Replaced;
 use tidecast_builds::internals::{Change, Disk};
+use tidecast_builds::{Error, Part, Patch, Replaced};
 
 use crate::player::{JOURNAL, Player};
 use crate::studio::Studio;
@@ -9,15 +9,52 @@ use crate::tree::{MIB, Tree, noise};
 
 const SAVE: &[u8] = b"level 57, after 300 hours";
 
-/// It has the first build, and a journal of 0.5 for the second. That is a record without its last frame.
-fn interrupted(studio: &Studio) -> Player {
-    let record = Player::with(studio, 1).disk.record().unwrap();
+/// A record or a journal of 0.5 is a record without its last frame. `change` gets its patches and its title.
+fn old_record(
+    studio: &Studio,
+    number: usize,
+    change: fn(&mut (Vec<Patch>, Option<Part>)),
+) -> Vec<u8> {
+    let record = Player::with(studio, number).disk.record().unwrap();
     let end = record.windows(4).rposition(|it| it == b"\x50\x2a\x4d\x18").unwrap();
     let (magic, rest) = record[..end].split_at("tidecast install 1\n".len());
-    let journal = [magic, blake3::hash(&rest[32..]).as_bytes(), &rest[32..]].concat();
+    let mut decoder = minicbor::Decoder::new(&rest[32..]);
+    let mut head = decoder.decode().unwrap();
+    change(&mut head);
+    let body = [&minicbor::to_vec(head).unwrap(), &rest[32 + decoder.position()..]].concat();
+    [magic, blake3::hash(&body).as_bytes(), &body].concat()
+}
+
+/// It has the first build, and a journal for the second.
+fn interrupted(studio: &Studio) -> Player {
     let mut player = Player::with(studio, 0);
-    Tree::default().file(JOURNAL, journal).write_to(&mut player.disk);
+    Tree::default().file(JOURNAL, old_record(studio, 1, |_| {})).write_to(&mut player.disk);
     player
+}
+
+#[test]
+fn a_folder_whose_record_names_no_branch_follows_its_own_and_refuses_another_game() {
+    let game = Tree::of(&[("game", 90_000), ("af31.pak", MIB)]);
+    let shifted = [b"+", game.bytes("af31.pak")].concat();
+    let renamed = Tree::default().file("game", "2").file("c07e.pak", shifted.clone());
+    let alike = Tree::default().file("game", "2").file("af31.pak", shifted);
+    for (old, new, tree, patches, is_named, is_version) in [
+        ("kestrel-beta-0.9", "kestrel-1.0", &alike, 0, true, true),
+        ("hawk-41", "hawk-42", &renamed, 1, true, true),
+        ("wren-1.0", "wren-1.1", &renamed, 1, false, true),
+        ("kestrel-1.0", "hawk-1.0", &alike, 0, false, false),
+    ] {
+        let studio = Studio::with_names(&[(old, &game), (new, tree)], patches, None);
+        let mut player = Player::with(&studio, 0);
+        let record = old_record(&studio, 0, if is_named { |_| {} } else { |head| head.1 = None });
+        player.disk.set_record(&record).unwrap();
+        player.request.branch = "live".parse().ok();
+        match player.try_get(&studio, 1) {
+            Ok(_) | Err(Error::AnotherGame(_)) => {}
+            Err(error) => panic!("{new}: {error}"),
+        }
+        assert_eq!(&player.tree(), if is_version { tree } else { &game }, "{new}");
+    }
 }
 
 #[test]
