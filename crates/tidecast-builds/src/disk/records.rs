@@ -12,7 +12,7 @@ use super::operations::Traces;
 const EXTENSION: &str = "tidecast";
 /// An extended attribute of the folder, which a move keeps.
 const LABEL: &str = "user.tidecast.build";
-const MAX_LABEL_BYTES: usize = 512;
+const MAX_LABEL_BYTES: usize = 1024;
 /// How many of the records beside a folder are read.
 const MAX_NEIGHBOURS: usize = 16;
 

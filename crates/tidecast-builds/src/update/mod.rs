@@ -50,6 +50,9 @@ const MAX_REPAIRS: usize = 3;
 /// An update that is refused keeps its downloads for the next try only if they are longer than this.
 const WORTH_KEEPING: u64 = 64 << 20;
 
+/// An extended attribute must fit in one block, which may have only 1 KiB.
+const KIN_IN_A_LABEL: usize = 8;
+
 /// How the application has asked for a build.
 #[derive(Clone, Default)]
 pub struct Request {
@@ -398,11 +401,13 @@ impl<'a> Update<'a> {
                 self.journal.learn_patches(record.patches);
             }
         }
-        let labelled = minicbor::decode::<(BuildId, Part)>(&label).ok();
-        let labelled = labelled.filter(|(id, full)| *id != best.id() && full.check().is_ok());
-        for (id, full) in labelled.iter().chain(&self.index.earlier) {
-            let names = Names { build: Some(full.owner.clone()), ..Names::default() };
-            match self.fetch_manifest(full, *id) {
+        let labelled = minicbor::decode::<(BuildId, Part, Names)>(&label).ok();
+        let labelled = labelled.filter(|(id, full, _)| *id != best.id() && full.check().is_ok());
+        let earlier = self.index.earlier.iter().map(|(id, full)| {
+            (*id, full.clone(), Names { build: Some(full.owner.clone()), ..Names::default() })
+        });
+        for (id, full, names) in labelled.into_iter().chain(earlier) {
+            match self.fetch_manifest(&full, id) {
                 Err(error) if is_unavailable(&error) => {}
                 candidate => _ = self.consider(candidate?, names, &mut best),
             }
@@ -441,9 +446,10 @@ impl<'a> Update<'a> {
     /// Ends a transaction, after which the folder is the wanted build.
     fn record(&mut self) -> Result<()> {
         self.arrive(Notes::default())?;
-        let names = minicbor::to_vec(self.names()).expect("a vector takes anything");
+        let mut names = self.names();
+        let extra = minicbor::to_vec(&names).expect("a vector takes anything");
         let (disk, build) = (&mut self.site.disk, &self.journal.target);
-        let new = Record::encode(build, (&self.journal.patches, Some(&self.index.full)), &names);
+        let new = Record::encode(build, (&self.journal.patches, Some(&self.index.full)), &extra);
         let old = disk.record()?;
         if old != new {
             let written = self.work.make(disk).and_then(|()| disk.set_record(&new));
@@ -454,7 +460,8 @@ impl<'a> Update<'a> {
                 return written;
             }
         }
-        let label = minicbor::to_vec((self.index.build, &self.index.full));
+        names.kin.truncate(KIN_IN_A_LABEL);
+        let label = minicbor::to_vec((self.index.build, &self.index.full, names));
         disk.set_label(&label.expect("a vector takes anything"));
         Journal::remove(disk)?;
         self.work.remove(disk)

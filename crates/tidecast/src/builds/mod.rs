@@ -13,7 +13,7 @@ use std::sync::Mutex;
 use anyhow::{Context, Result, ensure};
 use clap::Args;
 use jiff::Timestamp;
-use tidecast_builds::{Part, Release, Report, Task};
+use tidecast_builds::{Index, Part, Release, Report, Task};
 use tidecast_edge::admin::{Client, PublishOptions, Published};
 use tidecast_fleet::HELD;
 use tidecast_wire::ids::Name;
@@ -131,8 +131,7 @@ impl Publisher<'_> {
                 }
                 old => old?,
             };
-            // An index that is made again must have the bytes that 0.5 gave it.
-            if !choices.from.is_empty() && own.is_none() {
+            if !choices.from.is_empty() {
                 release.declare_version_of(old.id(), known.as_ref().map(|known| &known.index));
             }
             match known {
@@ -154,7 +153,19 @@ impl Publisher<'_> {
         let index = match own {
             Some(Own::Index(index)) => index,
             Some(Own::Preview(preview)) => release.index_for(&preview),
-            Some(Own::OnlyHash) | None => release.index(),
+            Some(Own::OnlyHash) => {
+                // Version 0.5 declared no kin, and only the hash shows which version made it.
+                let undeclared = Index { kin: None, ..release.index() };
+                let has = |name: &Name, index: &Index| {
+                    shelf
+                        .committed(name)
+                        .is_some_and(|it| *blake3::hash(&index.encode()).to_hex() == it.object)
+                };
+                let is_listed = has(self.name, &undeclared)
+                    || self.name.preview().is_some_and(|it| has(&it, &undeclared.preview()));
+                if is_listed { undeclared } else { release.index() }
+            }
+            None => release.index(),
         };
         let preview = shelf.preview(self.name)?.unwrap_or_else(|| index.preview());
         let check = || self.check_unchanged(&build);
