@@ -188,6 +188,8 @@ it is. Commit 400fe04 is version 0.1.0. The carousel is whole for the last time 
 | [Loosened tests](loosened-tests.md) | Which bounds were moved to land a change? |
 | [Faults from outside](faults-from-outside.md) | What did ICMP, a new interface, a signal and a bad token break? |
 | [Baseline](baseline.md) | Which early commit are timings compared with? |
+| [Contradictions](contradictions.md) | What became of each disagreement between the documents |
+| [Leads on tokens and relays](leads-on-tokens-and-relays.md) | What became of each lead that testers had no time for |
 
 ## Designs that were replaced
 
@@ -468,6 +470,8 @@ Each entry says how a bug showed, what caused it, what was tried and what the fi
 | [611](bug-611-rows-kept-or-deleted-wrongly.md) | Rows were deleted, kept or missed for the wrong download |
 | [612](bug-612-early-read-back.md) | The early read-back missed late rot, and its lease hung other programs |
 | [613](bug-613-folder-that-cannot-be-listed.md) | A download failed in a folder that can't be listed |
+| [614](bug-614-silent-while-a-write-hung.md) | No event came while a sink's write hung |
+| [615](bug-615-c-library-ignored-a-limit-on-memory.md) | The C library began downloads that a limit on memory had no room for |
 | [650](bug-650-add-on-deleted-the-game.md) | An add-on deleted the game that it was installed into |
 | [651](bug-651-stale-record-deleted-saves.md) | A record that had outlived its folder deleted the player's files |
 | [652](bug-652-guess-overwrote-a-save.md) | A copied folder was taken for the wrong build, and lost a save |
@@ -495,6 +499,10 @@ Each entry says how a bug showed, what caused it, what was tried and what the fi
 | [674](bug-674-rename-replaced-a-new-file.md) | On FUSE and NFS, a rename replaced a file that had just been made |
 | [675](bug-675-long-save-was-repaired.md) | A save that had grown past 64 MiB was wiped as damage |
 | [676](bug-676-preload-deleted-an-unfinished-update.md) | A preload deleted the bytes of an update that had begun |
+| [677](bug-677-overtaken-preload-stayed.md) | A preload that a later build had overtaken stayed on the disk |
+| [678](bug-678-old-folder-was-refused-its-branch.md) | A folder that 0.5 installed was refused its branch's next build |
+| [679](bug-679-declared-build-could-not-return.md) | A withdrawn build with `--from` could not come back on edges of 0.5 |
+| [680](bug-680-moved-folder-forgot-its-kin.md) | A folder that had moved without its record was refused a declared version |
 | [700](bug-700-parts-outlive-their-build.md) | A build's parts were served after its withdrawal, or kept another release time |
 | [701](bug-701-confirmed-rollback-is-lost.md) | A confirmed rollback was undone by a move that was scheduled just after it |
 | [702](bug-702-skipped-edits.md) | A command that looked needless wrote nothing, and an older one then won |

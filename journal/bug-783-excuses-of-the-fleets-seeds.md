@@ -20,6 +20,6 @@ The first form of the first rule left out copies that differ, and seed 530100353
 
 ## What is still excused
 
-- Once a clone or a hidden image exists, a lockout may be late and a ban may be missed for 3 s, on the originals too. A machine that wakes with stopped clocks has 2 s, even if its hardware clock shows the pause. `continue-without` excuses bans that are not confirmed. The manual's limits now name each.
+- Once a clone or a hidden image exists, a lockout may be late and a ban may be missed for 3 s, on the originals too. A machine that wakes with stopped clocks has 2 s, even if its hardware clock shows the pause. `continue-without` excuses bans that are not confirmed. The README lists each as an open bug.
 - Harm to any one disk excuses every ban that is not confirmed, which is what the manual says.
 - No seed removes a token key or revokes a certificate.

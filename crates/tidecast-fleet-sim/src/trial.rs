@@ -234,7 +234,7 @@ impl Trial {
     }
 
     fn step(&mut self) -> Result<(), Breach> {
-        if self.kind == Kind::Clones {
+        if self.kind == Kind::Clones && !self.checks.grace.is_zero() {
             self.studio.allow_for_clones(&self.cluster);
         }
         self.cluster.run_for(TICK);

@@ -39,7 +39,7 @@ def case(lab):
         return [n for n, edge in lab.edges.items() if edge.poll() is not None]
 
     if not until(lambda: len(ended()) > 1, 15):
-        return not until(lambda: lab.gets("game"), 60), "the edges run on"
+        return not lab.gets("game"), "the edges run on"
     say(f"Edges {ended()} ended: {log_end(ended()[0])}")
     lab.stop()
     lab.start(0, 1, 2)

@@ -29,7 +29,7 @@ def case(lab):
     say(f"0.5 serves with a history of {Path('host-0/data/history').stat().st_size} bytes")
     lab.stop(how=signal.SIGTERM)
     lab.start(0, program=new)
-    return not until(lambda: lab.gets("game"), 60), log_end(0)
+    return not (lab.is_ready(seconds=15) and lab.gets("game")), log_end(0)
 
 
 main(case)

@@ -38,7 +38,7 @@ def case(lab):
     lab.stop(how=signal.SIGTERM)
     lab.start(0, program=new)
     until(lambda: lab.edges[0].poll() is not None, 12)
-    return not until(lambda: lab.gets("game"), 60), log_end(0)
+    return not lab.gets("game"), log_end(0)
 
 
 main(case)

@@ -551,3 +551,15 @@ fn two_of_three_voters_can_move_to_a_new_archive_one_at_a_time() {
     fleet.restart(0);
     assert!(fleet.run_until(s(10.0), |it| it.serves(0)), "the fleet waits for the second restart");
 }
+
+/// A known issue: with the old place lost, no mark leads the other voter to the new one.
+#[test]
+#[should_panic(expected = "the fleet waits for the second restart")]
+fn two_of_three_voters_can_leave_a_lost_archive_one_at_a_time() {
+    let mut fleet = fleet(3);
+    fleet.stop(2);
+    assert!(fleet.seed_archive(&[0, 1], None));
+    fleet.machines[0].store = fleet.store.clone();
+    fleet.restart(0);
+    assert!(fleet.run_until(s(10.0), |it| it.serves(0)), "the fleet waits for the second restart");
+}
