@@ -40,3 +40,18 @@ A second reader then checked the later changes, and what became of those six.
 `no_late_forgery_passes_in_a_trickle_of_multicast` ignored other breaches, and one showed as soon as it stopped. On seed 37, a console on a line with bursts of loss has one running edge, gets no answer to any of its probes, and is silent for 10 s. It also sends that edge no probe for 4 s of those. The answers were probably lost, as in the known issue of a fleet with one running edge, but that was not proven, nor whether 0.5 fails on this seed. It is open, as `a_lossy_home_is_answered_in_time_when_its_edges_fail_in_turn`. The test of forgeries excuses only that breach on that seed.
 
 `ban-stops-a-console-that-has-only-a-key-pass.py` took every answer to a pass for a key. Since a banned holder is now answered with a refusal, it leaves out the answers on which a console ends as banned. Nobody else has checked that change.
+
+## From fb2e2173 to da23396a
+
+A reader who wrote none of it went through every changed test again. It found that the change above had dropped the last second's keys too. The script now tells keys from refusals by their length, which the reader found sound.
+
+| Weaker | What became of it |
+|---|---|
+| Three scripts on memory retried their verdicts for 60 s. | Their old verdicts are back. |
+| The test of a move with a voter down had an easier input. | The old input is back beside it, as an open bug. |
+| The studio's model allowed for clones before any existed, and for any lagging follower. | It now waits for a clone. It still counts followers. |
+| After changes have returned, that model doubts every build, and not only those that they touch. | It stands. |
+| A script's set-up no longer checks that each `revoke` of 0.5 exits 0. | It stands. Its check of the history's size is tighter. |
+| Three of the simulation's excuses were written into the manual's limits. | They are open bugs in the README instead. |
+
+The reader also saw two older excuses that are wider than that row: once clones exist, a waking machine has 5 s, and any late lockout passes. The six commits on folders up to 56ceb626 came after the reading.

@@ -178,3 +178,11 @@ fn a_branchs_earlier_visit_to_a_build_ends_no_embargo() {
     );
     assert_eq!(fate, Fate::OutAt(LATER));
 }
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "it is held again")]
+fn a_build_that_was_launched_returns_released() {
+    let fate = History::new().after(|it| it.publish("new", true).set("live", "new", 0), |it| it);
+    assert_eq!(fate, Fate::OutAt(NOW), "it is held again");
+}
