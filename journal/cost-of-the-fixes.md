@@ -28,9 +28,11 @@ These are seconds for `get` on 7778b48a and 477092c9, alternately, from one edge
 
 ## The fleet's seeds
 
-Of 100,000 fresh seeds from 2701090000, at 067162df, nine failed. Neither kind has been traced, and each has a test in `known_seeds.rs` that is expected to fail.
+Of 100,000 fresh seeds from 2701090000, at 067162df, nine failed. [Bug 770](bug-770-founder-ignored-a-removed-edge.md) mended the second kind. For [the first](bug-720-commands-with-no-order.md) the model was eased, and the behaviour is an open bug.
 
 | Breach | Seeds |
 |---|---|
 | The studio's commands have no order. In the three that were read, the fleet had put a release off where the model had not | 2701091741, 2701119742, 2701134265, 2701153900, 2701154349, 2701158138, 2701185348 |
 | A second history was confirmed, after old disks and an old archive | 2701153170, 2701177333 |
+
+None of 100,000 fresh seeds from 2701200000 failed at a9e3a401. After their faults, 951 took over 10 s to settle. The model was made a little stricter about clones afterwards.

@@ -130,3 +130,7 @@ relay for a slow one, though no log was kept that shows it. The test now takes f
 
 Logs now show it. With three labs on each core, every run had 9 to 24 verdicts of slowness, and downloads took over twice their time. A console is meant to leave a relay that gives it under half of the slowest line.
 The first fix of [bug 300](bug-300-late-relay-idles-its-port.md) does not help: over 12 runs each, the edges sent 11 to 29% (mean 18%) without it, and 15 to 30% (mean 23%) with it. The second was not tried here.
+
+## A disk that stays busy
+
+`an_edge_whose_disk_is_full_says_so_until_it_has_room` failed once after all its checks, as `umount` found its disk busy. Most likely another test had forked while the file of junk was open, as with the file sink above. Such tests now wait for their disk to be free.

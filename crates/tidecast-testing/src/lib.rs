@@ -10,6 +10,7 @@ use std::os::fd::AsRawFd;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::process::Command;
+use std::time::{Duration, Instant};
 use std::{env, panic, thread};
 
 use nix::sched::{CloneFlags, setns, unshare};
@@ -41,6 +42,16 @@ pub fn cut_power(root: &Path) {
     let script = "import fcntl, os, struct, sys
 fcntl.ioctl(os.open(sys.argv[1], os.O_RDONLY), 0x8004587d, struct.pack('I', 2))";
     assert!(Command::new("python3").args(["-c", script]).arg(root).status().unwrap().success());
+}
+
+/// Unmounts a disk. Another test's child shares every open file until it has started, so this may have to wait.
+#[track_caller]
+pub fn unmount(root: impl AsRef<Path>) {
+    let began = Instant::now();
+    while !Command::new("umount").arg(root.as_ref()).status().unwrap().success() {
+        assert!(began.elapsed() < Duration::from_secs(30), "the disk stays busy");
+        thread::sleep(Duration::from_millis(20));
+    }
 }
 
 fn in_namespace(kind: CloneFlags, test: impl FnOnce() + Send) {

@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use std::process::Command;
 
 use tempfile::TempDir;
-use tidecast_testing::{cut_power, system, with_private_mounts};
+use tidecast_testing::{cut_power, system, unmount, with_private_mounts};
 
 use crate::real_disks::{made, player, take_turn};
 use crate::studio::Studio;
@@ -36,7 +36,7 @@ impl Image {
 
     pub fn cut_power_and_restart(&self) {
         cut_power(&self.root);
-        system(&format!("umount {}", self.root.display()));
+        unmount(&self.root);
         self.attach();
     }
 }
@@ -80,7 +80,7 @@ fn many_files_are_synced_through_fuse() {
         system(&format!("umount -l {}", library.path().display()));
         system(&format!("mount -o loop {} {}", copy.display(), library.path().display()));
         let found = player(&library).tree().without(".tidecast");
-        system(&format!("umount {}", library.path().display()));
+        unmount(library.path());
         assert_eq!((outcome.unwrap(), found), (0, studio.trees[0].clone()));
     });
 }

@@ -9,7 +9,7 @@ use serde_json::Value;
 use tidecast_builds::{Install, Installed};
 use tidecast_console::{Line, Options};
 use tidecast_fabric::FabricSockets;
-use tidecast_testing::{system, with_private_mounts};
+use tidecast_testing::{system, unmount, with_private_mounts};
 
 use crate::harness::{Workdir, wait_for};
 use crate::library::options_of;
@@ -251,7 +251,7 @@ fn a_single_file_is_repaired_in_place_on_request_or_for_want_of_room() {
             work.run(&format!("get --fleet fleet title -o {path} {option}"));
             assert_eq!((&work.hash(path), inode()), (&hash, before));
         }
-        system(&format!("umount {}", disk.display()));
+        unmount(&disk);
     });
 }
 

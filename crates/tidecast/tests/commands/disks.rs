@@ -7,7 +7,7 @@ use std::os::unix::net::UnixDatagram;
 use std::path::PathBuf;
 
 use rustix::process::{Signal, kill_process};
-use tidecast_testing::{system, with_private_mounts};
+use tidecast_testing::{system, unmount, with_private_mounts};
 
 use crate::harness::{PATIENCE, Running, Workdir, wait_for};
 
@@ -118,7 +118,7 @@ fn an_edge_whose_disk_is_full_says_so_until_it_has_room() {
         junk.set_len(0).unwrap();
         work.wait_until_serving(0);
         drop((edge, junk));
-        system(&format!("umount {}", data.display()));
+        unmount(&data);
     });
 }
 

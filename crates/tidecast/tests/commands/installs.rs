@@ -4,7 +4,7 @@ use std::time::Duration;
 use std::{fs, thread};
 
 use tidecast_console::{Event, Options, Refusal, Wait};
-use tidecast_testing::{system, with_private_mounts};
+use tidecast_testing::{system, unmount, with_private_mounts};
 
 use crate::builds::{assert_installed, install_of, publish, publish_small};
 use crate::harness::Workdir;
@@ -96,6 +96,6 @@ fn disk_full_says_about_how_much_is_lacking_and_that_is_enough() {
         assert!(needed < 12_000_000, "{printed}");
         system(&format!("mount -o remount,size={} {disk}", 39_000_000 + needed));
         work.run(get);
-        system(&format!("umount {disk}"));
+        unmount(disk);
     });
 }

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 
 use rustix::process::Signal;
 use serde_json::Value;
-use tidecast_testing::{in_private_network, system, with_private_mounts};
+use tidecast_testing::{in_private_network, system, unmount, with_private_mounts};
 
 use crate::bridge::{Bridge, RECEIVED, SENT};
 use crate::harness::{Running, Workdir, wait_for};
@@ -192,7 +192,7 @@ fn a_relay_fills_several_titles_at_once_and_survives_power_cuts() {
                 relay.signal(Signal::STOP);
                 work.tool("python3", &["-c", stop]);
                 relay.stop(Signal::KILL);
-                system(&format!("umount {}", data.display()));
+                unmount(&data);
                 mount();
                 wait_for("the relay to show as down", || state(&work, 0)["state"].is_null());
                 start_relay(&work, RELAYS[0])
@@ -224,7 +224,7 @@ fn a_relay_fills_several_titles_at_once_and_survives_power_cuts() {
                     && !relay.printed().contains("downloading")
             );
             drop(relay);
-            system(&format!("umount {}", data.display()));
+            unmount(&data);
         })
     });
 }
