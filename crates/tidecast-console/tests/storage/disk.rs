@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use tempfile::TempDir;
-use tidecast_testing::system;
+use tidecast_testing::{system, unmount};
 
 /// An ext4 file system as `mkfs` makes it, with blocks kept for root. It needs private mounts.
 pub struct Disk(TempDir, &'static str);
@@ -74,7 +74,7 @@ fcntl.ioctl(os.open(sys.argv[1], os.O_RDONLY), 0x8004587d, struct.pack('I', 2))"
         let cut = Command::new("python3").args(["-c", script]).arg(self.root()).status();
         assert!(cut.unwrap().success());
         drop(running);
-        self.unmount();
+        unmount(self.root());
         self.mount();
     }
 
@@ -84,13 +84,6 @@ fcntl.ioctl(os.open(sys.argv[1], os.O_RDONLY), 0x8004587d, struct.pack('I', 2))"
 
     fn mount(&self) {
         system(&format!("mount -o loop,{1} {0}/image {0}/root", self.0.path().display(), self.1));
-    }
-
-    /// A child that another test is starting has this test's files open until it has `exec`ed.
-    fn unmount(&self) {
-        let try_once =
-            |_| Command::new("umount").arg(self.root()).output().unwrap().status.success();
-        assert!((0..1000).any(try_once), "the disk stays in use");
     }
 }
 
