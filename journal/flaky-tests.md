@@ -134,3 +134,5 @@ The first fix of [bug 300](bug-300-late-relay-idles-its-port.md) does not help: 
 ## A disk that stays busy
 
 `an_edge_whose_disk_is_full_says_so_until_it_has_room` failed once after all its checks, as `umount` found its disk busy. Most likely another test had forked while the file of junk was open, as with the file sink above. Such tests now wait for their disk to be free.
+
+`second-try-drops-changes.py` also failed once after its checks. It deleted its folder while its edges still wrote there, and now stops them first.
