@@ -645,6 +645,7 @@ Each entry says how a bug showed, what caused it, what was tried and what the fi
 | [919](bug-919-busy-homes-cut-a-backbone.md) | Three busy homes cut a healthy backbone |
 | [920](bug-920-list-under-an-old-leader-stops-edges.md) | While 0.5 led, a list stopped upgraded edges in control groups |
 | [942](bug-942-branch-token-outlasts-a-rollback.md) | A branch's token went on getting a build that the branch had left |
+| [943](bug-943-what-the-fleets-fixes-left.md) | What the fixes to rollbacks, detours and moves left open |
 | [950](bug-950-a-burst-keeps-a-link-cut.md) | Bursts of loss on one home's line kept a link cut long after its trouble |
 | [951](bug-951-tcp-share-of-a-short-queue.md) | A download from a near server was left a third of a short queue's line |
 | [952](bug-952-stop-just-after-a-join.md) | A download that was stopped just after a join kept that group |
