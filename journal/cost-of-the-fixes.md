@@ -13,6 +13,18 @@ Consoles now probe more often in an outage, so the two scenarios that strain ret
 | | Unicast, % | 0.123, 0.125, 0.126 | 0.127, 0.128, 0.131 |
 | | Longest silence, s | 1.95, 2.37, 3.93 | 2.41, 2.32, 2.26 |
 
+They were run in the same way on 7778b48a and eab84d27, after further changes to retries, key passes and rate control. All twelve runs again exited 0 and kept every promise.
+
+| Scenario | Measure | 0.5 | After |
+|---|---|---|---|
+| `outage-recovery` | p99 stretch | 1.310, 1.289, 1.290 | 1.323, 1.312, 1.299 |
+| | Unicast, % | 0.267, 0.178, 0.172 | 0.357, 0.270, 0.165 |
+| | Longest silence, s | 3.87, 2.59, 5.51 | 3.55, 4.16, 4.97 |
+| | Peak upstream, packets a second | 4,761, 4,852, 4,884 | 5,006, 5,157, 5,062 |
+| `choked-edges` | p99 stretch | 1.154, 1.154, 1.151 | 1.153, 1.154, 1.153 |
+| | Unicast, % | 0.126, 0.127, 0.125 | 0.131, 0.136, 0.142 |
+| | Longest silence, s | 2.28, 2.32, 2.32 | 2.31, 2.20, 2.42 |
+
 `release-morning` has not been timed yet. [Reading a file back at its end](bug-612-early-read-back.md) and [one transaction for a folder](one-transaction-for-a-folder.md) have their own figures.
 
 ## A real disk
