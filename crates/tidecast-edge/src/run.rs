@@ -104,7 +104,7 @@ async fn serve(
     let memory = crate::memory::of_edge(config.threads);
     let (fleet, inbox) = Fleet::start_within(config, memory).await?;
     let stats = Arc::new(Stats::default());
-    traffic::load(&config.data_dir, &stats);
+    traffic::load(&config.data_dir, config.id, &stats);
     tokio::spawn(traffic::keep_saved(config.data_dir.as_path().into(), stats.clone()));
     let most = memory.map_or(u64::MAX, |it| crate::memory::max_connections(it.spare, 0));
     let most = most.min(MAX_CONNECTIONS.into());

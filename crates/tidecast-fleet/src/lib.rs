@@ -43,7 +43,9 @@ pub use outlook::Outlook;
 pub use runtime::deadlines::with_deadlines;
 pub use status::FleetStatus;
 pub use tidecast_wire::catalogue::HELD;
-pub use transport::admin::{AdminConnection, admin_connect, admin_connect_patiently};
+pub use transport::admin::{
+    AdminConnection, SHOWS_REVOKED, admin_connect, admin_connect_patiently,
+};
 pub use transport::datagram::MAX_DATAGRAM;
 pub use transport::gatekeeper::HAS_EXPIRED;
 pub use transport::listener::Inbox;

@@ -15,7 +15,7 @@ use tidecast_wire::ids::EdgeId;
 
 use crate::{FleetOption, note, plain_name, print_json, print_table, say};
 
-const UNINFORMED: &str = "neither an edge nor the archive answers this folder, so a new certificate \
+const UNINFORMED: &str = "neither most edges nor the archive answer this folder, so a new certificate \
     may be revoked already";
 
 #[derive(Subcommand)]
@@ -54,6 +54,9 @@ pub struct Renew {
     holders: Vec<Role>,
     #[command(flatten)]
     life: Life,
+    /// Renew edges even if neither most edges nor the archive can tell this folder what is revoked
+    #[arg(long)]
+    force: bool,
 }
 
 #[derive(Args)]
@@ -208,10 +211,15 @@ impl Renew {
         let edges = Vec::from_iter(
             fleet.edges().iter().map(|edge| edge.id).filter(|id| is_wanted(&Role::Edge(*id))),
         );
-        // An edge may need its new certificate before anything can answer.
         if !edges.is_empty()
             && let Err(error) = admin::hear_archive(&mut fleet)
         {
+            // An edge may need its new certificate before anything can answer.
+            ensure!(
+                self.force,
+                "no edge was renewed, as {UNINFORMED}: {error}. If this copy of the folder has missed \
+                 no revocation, add --force"
+            );
             note!("Warning: {UNINFORMED}: {error}");
         }
         let client = Client::new(&fleet)?;
@@ -357,12 +365,13 @@ pub fn revoke(
     if fleet.revocations()?.to_pem().is_empty() {
         return Ok(());
     }
+    // An earlier command may have shut others out.
+    let (shut_out, leaves_majority) = client.shut_out_edges(shut_out)?;
     // Each of the two waits a few seconds for an edge that is down.
-    let leaves_majority = 2 * shut_out.len() < fleet.edges().len();
     let (spread, archived) = thread::scope(|scope| {
         let archived = leaves_majority.then(|| scope.spawn(|| client.archive_revocations()));
         (
-            client.spread_revocations(shut_out),
+            client.spread_revocations(&shut_out),
             archived.map(|it| it.join().expect("it does not panic")),
         )
     });

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""An edge that moves to a new address with its disk has all its downloads and bytes counted twice.
+"""An edge that moves to a new address with its disk has its downloads and bytes counted once. It must pass.
 
 Drain an edge, give `replace-edge` its new address, and start the new folder on the old data_dir
 (CONTROL=1: on an empty one).

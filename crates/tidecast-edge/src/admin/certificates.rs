@@ -4,13 +4,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, SystemTime};
 
 use futures_util::future::join_all;
+use tidecast_fleet::SHOWS_REVOKED;
 use tidecast_trust::{Certificate, EXPIRY_WARNING, FleetDir, Heard, Revocations, Role};
 use tidecast_wire::ids::EdgeId;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::link::{FLEET_WAIT, RETRY, ask_edge};
 use super::protocol::{Detail, Report, Request};
-use super::{Error, majority};
+use super::{EdgeStatus, Error, Status, majority};
 
 /// How long an edge has to answer, and how long the rest have once a majority has the revocations.
 const ANSWER_WAIT: Duration = Duration::from_secs(1);
@@ -55,6 +56,29 @@ pub(super) async fn spread(fleet: &FleetDir, shut_out: &[EdgeId]) -> Result<Vec<
     }
 }
 
+/// The edges that show a revoked certificate, or don't answer and are known to have no other. The
+/// list has the `known` ones too, and comes with whether most voters are left.
+pub(super) fn shut_out(
+    fleet: &FleetDir,
+    status: &Status,
+    known: &[EdgeId],
+) -> Result<(Vec<EdgeId>, bool), Error> {
+    let (record, revoked) = (fleet.record()?, fleet.revocations()?);
+    let is_out = |EdgeStatus { id, error, .. }: &&EdgeStatus| {
+        let own = Vec::from_iter(record.all().filter(|it| it.role() == Some(Role::Edge(*id))));
+        let has_no_other = !own.is_empty() && own.iter().all(|it| revoked.contains(it));
+        error.as_ref().is_some_and(|why| why.ends_with(SHOWS_REVOKED) || has_no_other)
+    };
+    let others = status.edges.iter().filter(is_out).map(|edge| edge.id);
+    let all = Vec::from_iter(known.iter().copied().chain(others));
+    let voters = match status.voters.is_empty() {
+        true => Vec::from_iter(fleet.edges().iter().map(|edge| edge.id)),
+        false => status.voters.clone(),
+    };
+    let staying = voters.iter().filter(|voter| !all.contains(voter)).count();
+    Ok((all, staying >= majority(voters.len())))
+}
+
 /// What edges say of certificates, without the time.
 pub(super) fn heard(fleet: &FleetDir, reports: &[&Report]) -> Heard {
     let mut revoked = Revocations::default();
@@ -67,7 +91,9 @@ pub(super) fn heard(fleet: &FleetDir, reports: &[&Report]) -> Heard {
         revoked,
         certificates: named.cloned().collect(),
         time: None,
-        is_answered: !reports.is_empty(),
+        // An edge that is shut out or cut off may never have heard of the last revocation.
+        is_answered: reports.len() >= majority(fleet.edges().len())
+            || reports.iter().any(|it| it.edge.fleet.current),
     }
 }
 

@@ -333,6 +333,11 @@ impl Client {
         })
     }
 
+    /// The edges that the folder's revocations keep out, with the `known` ones, and whether most voters are left.
+    pub fn shut_out_edges(&self, known: &[EdgeId]) -> Result<(Vec<EdgeId>, bool), Error> {
+        certificates::shut_out(&self.fleet, &self.brief_status(), known)
+    }
+
     /// Hands the folder's revocations to the edges, until most voters that are not `shut_out`
     /// have them on disk. It returns the rest of them, which learn from the others.
     pub fn spread_revocations(&self, shut_out: &[EdgeId]) -> Result<Vec<EdgeId>, Error> {

@@ -9,7 +9,7 @@ use tidecast_fleet::{
     Archive, ArchiveError, ArchiveId, Chain, Edge, Genesis, LocalCopy, Members, Place,
     with_deadlines,
 };
-use tidecast_trust::{ArchiveAddress, ArchiveKey, Credentials, EdgeConfig, FleetDir, Heard};
+use tidecast_trust::{ArchiveAddress, ArchiveKey, Credentials, EdgeConfig, FleetDir};
 use tokio::runtime::Builder;
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep, timeout};
@@ -29,7 +29,7 @@ pub fn check_archive_of(config: &EdgeConfig) -> Result<u64, Error> {
     on_own_runtime(check(with_deadlines(store), &config.archive_key()?))
 }
 
-/// Has a folder that no edge has answered hear of revocations from the archive. Without them, it could
+/// Has a folder that too few edges have answered hear of revocations from the archive. Without them, it could
 /// issue a certificate that is revoked from the start.
 pub fn hear_archive(fleet: &mut FleetDir) -> Result<(), Error> {
     if fleet.has_heard() {
@@ -44,10 +44,7 @@ pub fn hear_archive(fleet: &mut FleetDir) -> Result<(), Error> {
     if chain.head().slot == 0 || !moves.is_empty() {
         return Err(Error::Refused(format!("the fleet's history is no longer in {store}")));
     }
-    let mut heard = Heard { is_answered: true, ..Heard::default() };
-    let lists = chain.state().revoked_certificates.iter();
-    lists.filter_map(|it| fleet.parse_revocations(it)).for_each(|it| _ = heard.revoked.merge(&it));
-    fleet.hear(heard);
+    fleet.hear_archive(chain.state().revoked_certificates.iter());
     Ok(())
 }
 

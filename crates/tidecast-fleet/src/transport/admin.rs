@@ -16,6 +16,8 @@ use super::quic::{Dialer, HANDSHAKE_TIMEOUT, Kind, bind};
 use super::service::{Service, open_stream};
 use crate::error::Error;
 
+/// Why the operator refuses an edge that is running.
+pub const SHOWS_REVOKED: &str = "its certificate is revoked";
 /// How long a second handshake may take, after the first has timed out.
 const SLOW_HANDSHAKE: Duration = Duration::from_secs(6);
 /// How often a silent edge's host is asked whether anything has its port.
@@ -88,7 +90,7 @@ async fn connect(
         dialer.dial_briefly().await?
     };
     match fleet.revocations()?.contains(&peer_certificate(&connection)?) {
-        true => Err(Error::ShutOut("its certificate is revoked".into())),
+        true => Err(Error::ShutOut(SHOWS_REVOKED.into())),
         false => Ok(AdminConnection(connection)),
     }
 }

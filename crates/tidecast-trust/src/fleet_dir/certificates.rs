@@ -25,7 +25,7 @@ pub(super) const FILES: [&str; 3] =
 /// What the running fleet has said. It holds for one [`FleetDir`], whether or not the folder has it.
 #[derive(Clone, Debug, Default)]
 pub struct Heard {
-    /// Whether an edge or the archive has answered at all.
+    /// Whether the answer speaks for the fleet, as that of most edges or of the archive does.
     pub is_answered: bool,
     /// The revocations that edges know of.
     pub revoked: Revocations,
@@ -49,6 +49,14 @@ impl FleetDir {
     /// Takes in what the fleet has said. It writes nothing, so the folder may be read-only.
     pub fn hear(&mut self, heard: Heard) {
         self.heard = heard;
+    }
+
+    /// Adds the lists of revocations that the archive has, which are in PEM.
+    pub fn hear_archive<'a>(&mut self, lists: impl Iterator<Item = &'a String>) {
+        for list in Vec::from_iter(lists.filter_map(|it| self.parse_revocations(it))) {
+            self.heard.revoked.merge(&list);
+        }
+        self.heard.is_answered = true;
     }
 
     /// Whether it has been told which certificates the fleet has revoked.

@@ -352,8 +352,25 @@ fn an_old_copy_that_no_edge_answers_issues_a_good_certificate_or_none() {
 #[test]
 fn a_revocation_that_leaves_no_majority_is_not_confirmed() {
     let (work, _up) = Workdir::with_fleet();
-    let mut revoke = work.start("certificate revoke --fleet fleet edge-1 edge-2 --force");
-    assert_eq!(revoke.end().code(), Some(3), "{}", revoke.printed());
+    for holders in ["edge-1 edge-2 --force", "edge-1 edge-2 --force", "edge-2"] {
+        let mut revoke = work.start(&format!("certificate revoke --fleet fleet {holders}"));
+        assert_eq!(revoke.end().code(), Some(3), "{}", revoke.printed());
+    }
+}
+
+#[test]
+fn an_old_copy_that_nothing_answers_renews_no_edge_unless_it_is_forced() {
+    let (work, mut up) = Workdir::with_fleet();
+    assert!(up.stop(Signal::INT).success());
+    fs::rename(work.path("fleet.archive"), work.path("away")).unwrap();
+    let before = work.hash("fleet/edge-1/edge.pem");
+    work.refuse("certificate renew --fleet fleet edge-1", "no edge was renewed");
+    assert_eq!(work.hash("fleet/edge-1/edge.pem"), before);
+    work.refuse(
+        "certificate renew --fleet fleet edge-1 --force",
+        "no new certificate is installed",
+    );
+    assert_ne!(work.hash("fleet/edge-1/edge.pem"), before);
 }
 
 /// Copies the fleet's folder without its edges, which are running.
