@@ -202,13 +202,16 @@ fn stored_titles(scratch: &std::path::Path, count: u32) -> Outcome<(Store, Vec<T
             }
         }
         let plan = plan::derive(&layout, &PROVIDER, None);
-        titles.push(Title { number, ..Title::new(layout, plan, Secret::new(rand::random())) });
+        titles.push(Title {
+            number: number.into(),
+            ..Title::new(layout, plan, Secret::new(rand::random()))
+        });
     }
     Ok((store, titles))
 }
 
 fn catalogue_of(titles: Vec<Title>) -> Outcome<Catalogue> {
-    let named = |title: Title| Ok((format!("bench-{}", title.number).parse()?, Arc::new(title)));
+    let named = |title: Title| Ok((format!("bench-{:?}", title.number).parse()?, Arc::new(title)));
     let epoch = |index: u32| {
         let (start, secret) = (FleetTime(EPOCH_LENGTH * index), Secret::new(rand::random()));
         Epoch { sequence: u64::from(index) + 1, start, end: start + EPOCH_LENGTH, secret }
@@ -226,19 +229,20 @@ fn members_on_every_channel(titles: &[Title]) -> Vec<Vec<u8>> {
     let mut items = Vec::new();
     for Title { number, plan, .. } in titles {
         // The fewer takers that a title has, the slower is the fastest of their lines.
-        let most = match number {
+        let most = match number.on_the_wire() {
             0..2 => u8::MAX,
             2..6 => 10,
             6..16 => 9,
             16..30 => 8,
             _ => 7,
         };
-        let (title, layers) = (*number, most.min(plan.layers.len() as u8));
+        let (title, layers) = (number.on_the_wire(), most.min(plan.layers.len() as u8));
         let channels = (0..).take(plan.channels.len());
         items.extend(channels.map(|channel| Item::Members { title, channel, layers }));
     }
     // It lacks the titles, so every channel falls to the sender.
-    let (hears, lacks) = (vec![SENDER], titles.iter().map(|title| title.number).collect());
+    let (hears, lacks) =
+        (vec![SENDER], titles.iter().map(|title| title.number.on_the_wire()).collect());
     items.push(Item::Edge {
         ready: true,
         hears,

@@ -82,7 +82,7 @@ impl Access {
 pub fn first_titles(held: impl Iterator<Item = Name>) -> BTreeMap<Name, Arc<Title>> {
     let part = name("build").part(ObjectId([2; 32])).expect("the name is short");
     let title = |((name, at), number)| {
-        (name, Title { number, release_at: Some(at), ..TITLE.clone() }.into())
+        (name, Title { number: u32::into(number), release_at: Some(at), ..TITLE.clone() }.into())
     };
     [(name("patch"), EARLY), (name("build"), HELD), (part, HELD)]
         .into_iter()

@@ -23,5 +23,5 @@ pub use faults::Fault;
 pub use machine::{Disk, Machine};
 pub use mix::{Kind, Mix};
 pub use network::Network;
-pub use store::{MemoryStore, Mishap};
+pub use store::{Contents, MemoryStore, Mishap};
 pub use trial::{Tally, run};

@@ -17,7 +17,9 @@ pub struct MemoryStore(Mutex<Contents>);
 /// What a store holds, and how it behaves.
 #[derive(Clone, Default)]
 pub struct Contents {
+    /// Its objects, by their keys.
     pub objects: BTreeMap<String, Bytes>,
+    /// What befalls the next put.
     pub mishap: Option<Mishap>,
     /// Puts that have failed, and have yet to land.
     pub late: Vec<(String, Bytes)>,

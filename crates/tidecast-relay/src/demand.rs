@@ -8,30 +8,30 @@ use std::collections::{BTreeMap, HashMap, VecDeque};
 
 use tidecast_console::{Layout, ObjectId};
 use tidecast_wire::relay::ListedTitle;
+use tidecast_wire::title_id::TitleId;
 
 /// A crowd counts for this many leases, which come every second while the fleet is in reach. An outage
 /// or a new map empties the edges' count until the consoles have reported again.
 const CROWD_LEASES: usize = 20;
 
-/// How many consoles needed each title at the latest leases, by its number and object.
+/// How many consoles need each title.
+type Consoles = BTreeMap<TitleId, u32>;
+
+/// The counts of the latest leases.
 #[derive(Default)]
-pub(crate) struct Crowds(VecDeque<HashMap<(u32, Layout), u32>>);
+pub(crate) struct Crowds(VecDeque<Consoles>);
 
 impl Crowds {
     /// Takes in a lease's counts, and returns each title's highest of late.
-    pub fn note(
-        &mut self,
-        titles: &[ListedTitle],
-        consoles: &BTreeMap<u32, u32>,
-    ) -> BTreeMap<u32, u32> {
-        let keys = titles.iter().map(|title| (title.number, title.layout));
+    pub fn note(&mut self, consoles: &Consoles) -> Consoles {
         self.0.truncate(CROWD_LEASES - 1);
-        self.0.push_front(
-            keys.clone().filter_map(|key| Some((key, *consoles.get(&key.0)?))).collect(),
-        );
-        let highest =
-            |key: (u32, _)| Some((key.0, *self.0.iter().filter_map(|it| it.get(&key)).max()?));
-        keys.filter_map(highest).collect()
+        self.0.push_front(consoles.clone());
+        let mut highest = Consoles::new();
+        for (title, count) in self.0.iter().flatten() {
+            let most = highest.entry(*title).or_default();
+            *most = *count.max(most);
+        }
+        highest
     }
 }
 
@@ -41,10 +41,9 @@ pub(crate) struct Demand {
     pub left_out_before: Vec<ObjectId>,
     /// How many consoles below the relay's link need each object by unicast.
     consoles: HashMap<Layout, u64>,
-    /// By title number, the last ranking in which it was needed, or 0.
-    last_needed: HashMap<u32, (Layout, u64)>,
+    /// For each title, the last ranking in which it was needed, or 0.
+    last_needed: BTreeMap<TitleId, u64>,
     rankings: u64,
-    newest: Option<u32>,
 }
 
 impl Demand {
@@ -52,37 +51,36 @@ impl Demand {
     pub fn rank(
         &mut self,
         titles: &mut [ListedTitle],
-        (consoles, lately): (&BTreeMap<u32, u32>, &BTreeMap<u32, u32>),
+        (consoles, lately): (&Consoles, &Consoles),
         stored: &[Layout],
     ) {
         self.consoles.clear();
         for title in &*titles {
-            let count = lately.get(&title.number).copied().unwrap_or(0);
+            let count = lately.get(&title.id()).copied().unwrap_or(0);
             *self.consoles.entry(title.layout).or_default() += u64::from(count);
         }
         // After a restart, the disk is the record of what was needed.
         let (is_first, is_stored) =
             (self.rankings == 0, |it: &ListedTitle| stored.contains(&it.layout));
-        if is_first {
-            self.newest = titles.iter().filter(|it| is_stored(it)).map(|it| it.number).max();
-        }
+        let is_old = |it: &&ListedTitle| {
+            is_first && is_stored(it) || self.last_needed.contains_key(&it.id())
+        };
+        let newest = titles.iter().filter(is_old).map(ListedTitle::id).max();
         let known = std::mem::take(&mut self.left_out_before);
         self.rankings += 1;
         let last_needed = |title: &ListedTitle| {
-            let (was, before) = *self.last_needed.get(&title.number).unwrap_or(&(title.layout, 0));
+            let before = self.last_needed.get(&title.id()).copied().unwrap_or(0);
             let is_needed = title.is_unreleased
-                // It has taken the number of a publish that was lost, and so is new too.
-                || was != title.layout
-                || Some(title.number) > self.newest && !known.contains(&title.layout.object())
+                || Some(title.id()) > newest && !known.contains(&title.layout.object())
                 || is_first && is_stored(title)
-                || consoles.get(&title.number).is_some_and(|count| *count > 0) && self.claim_to_room(&title.layout, is_stored(title)) > 0;
-            (title.number, (title.layout, if is_needed { self.rankings } else { before }))
+                || consoles.get(&title.id()).is_some_and(|count| *count > 0)
+                    && self.claim_to_room(&title.layout, is_stored(title)) > 0;
+            (title.id(), if is_needed { self.rankings } else { before })
         };
         self.last_needed = titles.iter().map(last_needed).collect();
-        self.newest = self.newest.max(titles.iter().map(|title| title.number).max());
         titles.sort_by_cached_key(|title| {
             let claim = self.claim_to_room(&title.layout, is_stored(title));
-            Reverse((claim, self.last_needed[&title.number].1, title.number))
+            Reverse((claim, self.last_needed[&title.id()], title.id()))
         });
     }
 
@@ -111,16 +109,18 @@ mod tests {
 
     impl Relay {
         fn keeps(&mut self, listed: &[u32], consoles: &[(u32, u32)]) -> &[u32] {
-            let mut titles = Vec::from_iter(listed.iter().map(|&number| ListedTitle {
-                number,
+            let title = |number: u32| ListedTitle {
+                number: number.into(),
                 name: "title".parse().unwrap(),
                 layout: layout(number),
                 is_unreleased: number == 9,
-            }));
+            };
+            let mut titles = Vec::from_iter(listed.iter().copied().map(title));
             let stored = Vec::from_iter(self.1.iter().copied().map(layout));
-            let consoles = consoles.iter().copied().collect();
+            let consoles =
+                consoles.iter().map(|&(number, count)| (title(number).id(), count)).collect();
             self.0.rank(&mut titles, (&consoles, &consoles), &stored);
-            self.1 = titles[..2].iter().map(|title| title.number).collect();
+            self.1 = titles[..2].iter().map(|title| title.number.on_the_wire()).collect();
             &self.1
         }
     }
@@ -135,6 +135,14 @@ mod tests {
         assert_eq!(relay.keeps(&[1, 2, 3], &[]), [3, 1]);
         assert_eq!(relay.keeps(&[1, 2, 3], &[(1, 1)]), [1, 3]);
         assert_eq!(relay.keeps(&[1, 2, 3, 4], &[]), [4, 1]);
+    }
+
+    #[test]
+    fn a_title_that_takes_the_number_of_a_lost_publish_is_new() {
+        let mut relay = Relay(Demand::default(), Vec::new());
+        assert_eq!(relay.keeps(&[1, 2, 3], &[]), [3, 2]);
+        assert_eq!(relay.keeps(&[1, 2], &[(1, 2)]), [1, 2]);
+        assert_eq!(relay.keeps(&[1, 2, 3], &[]), [3, 1]);
     }
 
     #[test]

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use tidecast_console::{Control, Layout, ObjectId};
 use tidecast_store::{Replica, Store};
-use tidecast_wire::relay::{ListedTitle, RelayState};
+use tidecast_wire::relay::{ListedTitle, RelayState, holding};
 use tokio::sync::Semaphore;
 use tokio::task::JoinHandle;
 
@@ -99,11 +99,13 @@ impl Stock {
     /// Takes in the titles that the fleet offers, and how many consoles need each.
     pub fn list(&self, mut titles: Vec<ListedTitle>, consoles: &BTreeMap<u32, u32>) {
         let state = &mut *lock(&self.state);
-        let lately = state.crowds.note(&titles, consoles);
-        state.demand.rank(&mut titles, (consoles, &lately), &self.store.layouts());
+        let crowd = |it: &ListedTitle| Some((it.id(), *consoles.get(&it.number.on_the_wire())?));
+        let consoles = titles.iter().filter_map(crowd).collect();
+        let lately = state.crowds.note(&consoles);
+        state.demand.rank(&mut titles, (&consoles, &lately), &self.store.layouts());
         let wanted = fitting(titles.clone(), self.size);
         state.failed.retain(|layout, _| wanted.iter().any(|title| title.layout == *layout));
-        titles.retain(|title| wanted.iter().all(|it| it.number != title.number));
+        titles.retain(|title| wanted.iter().all(|it| it.id() != title.id()));
         state.left_out = titles.iter().map(|title| title.layout.object()).collect();
         state.left_out.sort();
         state.wanted = Some(wanted);
@@ -115,9 +117,9 @@ impl Stock {
         let (mut titles, mut filling) = (Vec::new(), Vec::new());
         for ListedTitle { number, layout, .. } in state.wanted() {
             if state.need(layout) != Some(Kind::Fill) {
-                titles.push(*number);
+                titles.push(number.on_the_wire());
             } else if self.fills.has(layout) {
-                filling.push(*number);
+                filling.push(number.on_the_wire());
             }
         }
         // Edges take any change for news, so the order must not follow demand.
@@ -127,6 +129,7 @@ impl Stock {
             titles_left_out: state.left_out.len() as u32,
             titles,
             filling,
+            holdings: Some(state.wanted().map(|it| holding(it.number, &it.layout)).collect()),
             stored_bytes: self.store.layouts().iter().map(Replica::bytes_of).sum(),
             damaged_blocks: state.copies.values().map(|copy| copy.replica.damaged_blocks()).sum(),
             disk_failing: state.is_disk_failing(),
@@ -379,7 +382,7 @@ mod tests {
 
     fn title((number, gigabytes): (u32, u8)) -> ListedTitle {
         ListedTitle {
-            number,
+            number: number.into(),
             name: "title".parse().unwrap(),
             layout: Layout::new(ObjectId([gigabytes; 32]), u64::from(gigabytes) << 30, 18).unwrap(),
             is_unreleased: false,
@@ -389,7 +392,7 @@ mod tests {
     #[test]
     fn the_newest_titles_that_fit_are_kept_and_equal_ones_count_once() {
         let titles = (0..).zip([90, 20, 40, 20, 9, 8, 1]).map(title).collect();
-        let kept = fitting(titles, 55 << 30).into_iter().map(|title| title.number);
+        let kept = fitting(titles, 55 << 30).into_iter().map(|title| title.number.on_the_wire());
         assert_eq!(Vec::from_iter(kept), [1, 3, 4, 6]);
     }
 
@@ -421,7 +424,7 @@ mod tests {
             let old = ListedTitle { layout: old, ..title((0, 1)) };
             let new = ListedTitle { layout: new, is_unreleased, ..title((1, 1)) };
             stock.list(vec![old, new], &[(0, consoles_of_old)].into());
-            stock.next_job().unwrap().title.number
+            stock.next_job().unwrap().title.number.on_the_wire()
         }
     }
 
@@ -454,7 +457,7 @@ mod tests {
         assert!(state.cancel_fills_but(&state.next_fills(10 << 30)) && !control.is_cancelled());
         assert!(!state.cancel_fills_but(&state.next_fills(9 << 30)) && control.is_cancelled());
 
-        let consoles = [(3, 1), (5, 7)].into();
+        let consoles = [(titles[3].id(), 1), (titles[5].id(), 7)].into();
         state.demand.rank(&mut titles.clone(), (&consoles, &consoles), &[]);
         assert_eq!(fills(&state, 1000), [1, 9, 8, 20, 40]);
     }

@@ -128,7 +128,8 @@ fn catalogue(access_links: usize) -> (Catalogue, Provider) {
         let block_log2 = plan::block_log2(48 * GBIT, &provider);
         let layout = Layout::new(ObjectId([0; 32]), 48 * GBIT, block_log2).unwrap();
         let plan = plan::derive(&layout, &provider, None);
-        let title = Title { number, ..Title::new(layout, plan, Secret::new([1; 32])) };
+        let title =
+            Title { number: number.into(), ..Title::new(layout, plan, Secret::new([1; 32])) };
         (number.to_string().parse().unwrap(), Arc::new(title))
     };
     let (start, end) = (FleetTime::default(), FleetTime(Duration::from_secs(60)));

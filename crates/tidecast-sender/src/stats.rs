@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use tidecast_wire::ids::EdgeId;
 use tidecast_wire::refusal::Refusal;
 use tidecast_wire::time::Time;
+use tidecast_wire::title_id::TitleId;
 
 pub use crate::base::admissions::Admissions;
 pub use crate::base::count::Count;
@@ -41,7 +42,7 @@ macro_rules! stats {
             /// What its shards would tell a new console.
             pub admissions: Admissions,
             /// The consoles that are being served each title, by its number.
-            downloads: Mutex<BTreeMap<u32, u64>>,
+            downloads: Mutex<BTreeMap<TitleId, u64>>,
             /// For each edge whose memory is limited, as it last said, and when.
             max_revoked: Mutex<BTreeMap<EdgeId, Heard>>,
             outcomes: Mutex<OutcomeCounter>,
@@ -138,8 +139,8 @@ stats! {
 }
 
 impl Stats {
-    /// How many consoles are being served the title that has this number. Relays are not among them.
-    pub fn downloads(&self, title: u32) -> u64 {
+    /// How many consoles are being served a title. Relays are not among them.
+    pub fn downloads(&self, title: TitleId) -> u64 {
         lock(&self.downloads).get(&title).copied().unwrap_or_default()
     }
 
@@ -193,11 +194,11 @@ impl Stats {
         lock(&self.outcomes)
     }
 
-    pub(crate) fn begin_download(&self, title: u32) {
+    pub(crate) fn begin_download(&self, title: TitleId) {
         *lock(&self.downloads).entry(title).or_default() += 1;
     }
 
-    pub(crate) fn end_download(&self, title: u32) {
+    pub(crate) fn end_download(&self, title: TitleId) {
         lock(&self.downloads).entry(title).and_modify(|consoles| *consoles -= 1);
     }
 }

@@ -21,7 +21,6 @@ use crate::application::Application;
 use crate::disk::ConsoleDisk;
 use crate::meddler::{MEDDLING, Meddler};
 use crate::network::{Arrival, console_address, console_at, v4};
-use crate::object::title_name;
 use crate::streams::Streams;
 use crate::tls;
 use crate::traffic::second_of;
@@ -255,7 +254,7 @@ impl Console {
             tls: tls::console(),
             server_name: FLEET_SERVER_NAME.to_owned(),
             token: self.application.start(self.index, around),
-            name: title_name(around.scenario.customers[self.index].title),
+            name: around.scenario.name_of(around.scenario.customers[self.index].title),
             multicast: around.scenario.customers[self.index].multicast,
             reveal_channel_keys: false,
             hashes: around.scenario.has_old_versions,
@@ -275,6 +274,7 @@ impl Console {
             checks.trace(now, format_args!("console {index} {output:?}"));
         }
         let is_honest = checks.is_honest(index);
+        let is_lost = around.scenario.is_lost(around.scenario.customers[index].title);
         let misunderstood = |why| {
             if is_honest { Err(Breach::Misunderstood { console: index, why }) } else { Ok(()) }
         };
@@ -311,6 +311,15 @@ impl Console {
             }
             Output::Decode(generation) => self.disk().request_decode(now, generation),
             Output::Discard(generation) => self.disk().discard(generation),
+            Output::Event(Event::Refused {
+                reason: Some(Refusal::UnknownTitle | Refusal::Replaced),
+                ..
+            })
+            | Output::Finished(Err(Failure::Refused(Refusal::Replaced)))
+                if is_lost =>
+            {
+                self.fate = Some(Fate::Refused)
+            }
             Output::Event(Event::Refused { reason, retry_after }) => {
                 self.refusals += 1;
                 self.application.lacks_token |= reason == Some(Refusal::TokenExpired);

@@ -9,12 +9,13 @@ use rand::rngs::SmallRng;
 use tidecast_fabric::edge_address;
 use tidecast_fleet::node::{Call, Timing};
 use tidecast_fleet::{Edit, Error, Genesis, Members, Stamp};
-use tidecast_fleet_sim::Cluster;
+use tidecast_fleet_sim::{Cluster, Contents};
 use tidecast_trust::Peer;
 use tidecast_wire::catalogue::{Catalogue, Title};
-use tidecast_wire::ids::ConsoleId;
+use tidecast_wire::ids::{ConsoleId, Name};
 use tidecast_wire::time::{FleetTime, Time};
 
+use crate::lost_tail::{PUBLISHED, RESTORE};
 use crate::object::title_name;
 use crate::world::{START, Surroundings};
 use crate::{Disk, Sabotage, Scenario};
@@ -37,7 +38,9 @@ pub(crate) struct Log {
     /// The factor on the backbone of a map that the operator has asked to set.
     pub remapping: Option<f64>,
     /// Titles that the operator is to publish, and when.
-    publishing: Option<(Time, Vec<Arc<Title>>)>,
+    publishing: Vec<(Time, Name, Arc<Title>)>,
+    /// What the archive is to be rolled back to, if a publish is to be lost.
+    backup: Option<Contents>,
     commands: Vec<Command>,
     rng: SmallRng,
 }
@@ -70,8 +73,14 @@ impl Replica {
 impl Log {
     pub fn new(scenario: &Scenario, titles: &[Arc<Title>]) -> Self {
         let late = scenario.release.filter(|release| release.is_unannounced);
-        let publishing = late.map(|it| (START + Duration::from_secs(it.at), titles.to_vec()));
-        let titles = if publishing.is_some() { &[] } else { titles };
+        let published = |nth| match scenario.lost_tail {
+            Some(lost) => Some(if scenario.is_lost(nth) { PUBLISHED } else { lost.at + RESTORE }),
+            None => late.map(|it| Duration::from_secs(it.at)),
+        };
+        let publishing = Vec::from_iter(titles.iter().enumerate().filter_map(|(nth, title)| {
+            Some((START + published(nth)?, scenario.name_of(nth), title.clone()))
+        }));
+        let titles = if publishing.is_empty() { titles } else { &[] };
         let edge = |index| Peer {
             console_address: edge_address(index),
             ..tidecast_fleet_sim::edge(index).peer
@@ -86,12 +95,15 @@ impl Log {
         let mut cluster =
             Cluster::new(scenario.generator("fleet").random(), genesis, Time::default());
         cluster.network.is_steady = true;
+        let founded = cluster.store.contents().clone();
         cluster.start_all();
         // The run has to catch up with it, so it stops as soon as it can.
         let all_serve = |it: &Cluster| it.running().all(|index| it.serves(index));
         cluster.run_until(Duration::from_secs(10), all_serve);
         let time = cluster.node(0).timing().fleet_time(cluster.now).expect("the fleet has formed");
         let offset = FIRST_EPOCH + time.0 - cluster.now;
+        let formed = || cluster.store.contents().clone();
+        let backup = scenario.lost_tail.map(|it| if it.has_start { founded } else { formed() });
         let (started, revoking, unlisted, remapping, commands) = Default::default();
         Self {
             cluster,
@@ -101,6 +113,7 @@ impl Log {
             unlisted,
             remapping,
             publishing,
+            backup,
             commands,
             rng: scenario.generator("log"),
         }
@@ -147,6 +160,13 @@ impl Log {
                 Some(_) => {}
             }
         }
+        if let Some(lost) = around.scenario.lost_tail.filter(|it| now >= START + it.at)
+            && let Some(backup) = self.backup.take()
+        {
+            // It would fill the archive again.
+            self.cluster.machines[lost.survivor].writes_archive = false;
+            self.cluster.store.contents().objects = backup.objects;
+        }
         self.begin_commands(around);
         self.repeat_commands();
         self.cluster.run_for(now - self.offset - self.cluster.now);
@@ -165,16 +185,21 @@ impl Log {
 
     fn begin_commands(&mut self, around: &Surroundings<'_>) {
         // A command begins by reading the log's head, so it waits for an edge that runs.
-        let heads = self.cluster.running().map(|it| self.cluster.node(it).chain().head());
+        let is_asked = |it: &usize| {
+            around
+                .scenario
+                .lost_tail
+                .is_none_or(|lost| lost.survivor != *it && self.cluster.serves(*it))
+        };
+        let heads =
+            self.cluster.running().filter(is_asked).map(|it| self.cluster.node(it).chain().head());
         let Some(seen) = heads.max() else { return };
-        let published = self.publishing.take_if(|(at, _)| around.now >= *at).into_iter();
-        let titles = published.flat_map(|(_, titles)| titles).zip(0..);
+        let titles = self.publishing.extract_if(.., |(at, ..)| around.now >= *at);
         let map = self.remapping.take().map(|factor| around.scenario.network_map(factor).into());
         self.unlisted.extend(&self.revoking);
-        for edit in (titles
-            .map(|(title, nth)| Edit::Publish(title_name(nth), Title::clone(&title))))
-        .chain(map.map(Edit::SetNetwork))
-        .chain(self.revoking.drain(..).map(|console| Edit::Revoke(vec![identity(console)])))
+        for edit in (titles.map(|(_, name, title)| Edit::Publish(name, Title::clone(&title))))
+            .chain(map.map(Edit::SetNetwork))
+            .chain(self.revoking.drain(..).map(|console| Edit::Revoke(vec![identity(console)])))
         {
             let stamp = Stamp { seen, id: self.rng.random() };
             self.commands

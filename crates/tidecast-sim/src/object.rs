@@ -63,7 +63,7 @@ impl Object {
         let title = Title::new(self.layout, plan_for(&self.layout, scenario), Secret::new(secret));
         let release = scenario.release.filter(|release| !release.is_unannounced);
         let release_at = release.map(|release| START.0.as_secs() + release.at);
-        Arc::new(Title { number: nth as u32, release_at, ..title })
+        Arc::new(Title { number: (nth as u32).into(), release_at, ..title })
     }
 
     pub fn layout(&self) -> &Layout {

@@ -8,10 +8,12 @@ use rand::{Rng, SeedableRng};
 use tidecast_fabric::{Change, LineKind, ScaledDrive};
 use tidecast_sender::Limits;
 use tidecast_wire::catalogue::Provider;
+use tidecast_wire::ids::Name;
 use tidecast_wire::network_map::{Link, LinkIndex, NetworkMap};
 
 use crate::network::console_address;
-use crate::{Disk, Fault, Firewall, Meddling, Sabotage, Trouble, Vice};
+use crate::object::title_name;
+use crate::{Disk, Fault, Firewall, LostTail, Meddling, Sabotage, Trouble, Vice};
 
 /// Lines are slow so that a download lasts several key epochs and still costs few packets.
 const PROVIDERS: [Provider; 3] = [provider(1, 4, 100), provider(2, 2, 100), provider(1, 8, 24)];
@@ -62,6 +64,8 @@ pub struct Scenario {
     pub token_life: Option<Duration>,
     /// When the titles come out, if consoles have to wait for that.
     pub release: Option<Release>,
+    /// The publish that a restore loses, if any.
+    pub lost_tail: Option<LostTail>,
     /// Whether honest consoles may use tunnels.
     pub https: bool,
     /// Whether they take nothing until they have the hash list, as when they search an old version.
@@ -154,6 +158,7 @@ impl Scenario {
             hostile: Vec::new(),
             token_life: None,
             release: None,
+            lost_tail: None,
             https: false,
             has_old_versions: false,
             is_crowd: false,
@@ -264,6 +269,14 @@ impl Scenario {
 
     pub(crate) fn titles(&self) -> usize {
         self.customers.iter().map(|customer| customer.title + 1).max().unwrap_or(1)
+    }
+
+    pub(crate) fn is_lost(&self, title: usize) -> bool {
+        self.lost_tail.is_some() && title == 1
+    }
+
+    pub(crate) fn name_of(&self, title: usize) -> Name {
+        title_name(if self.lost_tail.is_some_and(|it| it.has_same_name) { 0 } else { title })
     }
 
     /// Each title is a byte longer than it says, for each one before it, so that titles of zeros differ.

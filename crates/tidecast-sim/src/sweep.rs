@@ -40,6 +40,8 @@ pub enum Trial {
     Deaths,
     /// A crowd whose shared link all but fails. A seed takes seconds.
     Collapse,
+    /// A restore that loses a publish while one edge runs on.
+    LostTail,
     /// Hostile members, whose cost is judged against the same seed without them.
     Hostile,
     /// A console whose edge and channels send extreme values.
@@ -56,6 +58,7 @@ impl Trial {
             Self::Large => run(&Scenario::large(seed).with_faults(), trace),
             Self::Mixed => run(&Scenario::calm(seed).with_faults().with_other_faults(), trace),
             Self::Waits => run(&Scenario::calm(seed).with_waits(), trace),
+            Self::LostTail => crate::lost_tail::trial(seed, trace),
             Self::Thin => crate::thin::trial(seed, trace),
             Self::Recovery => crate::recovery::trial(seed, trace),
             Self::Deaths => crate::recovery::run_unfinished(&Scenario::deaths(seed), trace),

@@ -4,6 +4,7 @@
 //! derive a [`TicketKey`] that is that relay's alone. They sign consoles' [`Ticket`]s with it, and
 //! lend it to the relay until the epoch ends.
 
+use std::collections::BTreeSet;
 use std::fmt;
 use std::net::SocketAddr;
 use std::str::FromStr;
@@ -13,13 +14,14 @@ use aws_lc_rs::signature::{ED25519, UnparsedPublicKey};
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
-use crate::catalogue::{Epoch, Title};
+use crate::catalogue::{Catalogue, Epoch, Title};
 use crate::ids::{BlockIndex, ConsoleId, Name};
 use crate::layout::Layout;
 use crate::proof::Node;
 use crate::refusal::Refusal;
 use crate::secret::Secret;
 use crate::time::Time;
+use crate::title_id::{TitleNumber, mark};
 
 /// The most titles that a relay is offered, and so holds. They are the newest.
 pub const MAX_RELAY_TITLES: usize = 128;
@@ -243,12 +245,12 @@ pub struct NamedRelay {
 }
 
 /// A title, as a relay is told of it.
-#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+#[derive(Clone, Debug, Encode, Decode)]
 #[cbor(map)]
 pub struct ListedTitle {
     /// Its number in the catalogue.
     #[n(0)]
-    pub number: u32,
+    pub number: TitleNumber,
     /// Its name.
     #[n(1)]
     pub name: Name,
@@ -258,6 +260,14 @@ pub struct ListedTitle {
     /// Whether its release is still to come.
     #[cbor(n(3), default)]
     pub is_unreleased: bool,
+}
+
+impl PartialEq for ListedTitle {
+    fn eq(&self, other: &Self) -> bool {
+        let Self { number: _, name, layout, is_unreleased } = self;
+        self.id() == other.id()
+            && (name, layout, is_unreleased) == (&other.name, &other.layout, &other.is_unreleased)
+    }
 }
 
 /// What lets a relay serve for the next few seconds.
@@ -345,6 +355,30 @@ pub struct RelayState {
     #[serde(default)]
     #[cbor(n(9), default)]
     pub filling: Vec<u32>,
+    /// The [`holding`] that each of those numbers stands for. A relay of 0.5 does not say, and edges don't pass it on.
+    #[serde(skip)]
+    #[n(10)]
+    pub holdings: Option<Vec<(u32, u64)>>,
+}
+
+impl RelayState {
+    /// Leaves out the numbers that stand for other objects in this catalogue, as after a publish that was lost.
+    pub fn checked(mut self, catalogue: &Catalogue) -> Self {
+        if let Some(holdings) = self.holdings.take() {
+            let holdings = BTreeSet::from_iter(holdings);
+            let listed = catalogue.titles.values().map(|it| holding(it.number, &it.layout));
+            let right =
+                BTreeSet::from_iter(listed.filter(|it| holdings.contains(it)).map(|it| it.0));
+            self.titles.retain(|number| right.contains(number));
+            self.filling.retain(|number| right.contains(number));
+        }
+        self
+    }
+}
+
+/// A title's number with the start of its object's hash.
+pub fn holding(number: TitleNumber, layout: &Layout) -> (u32, u64) {
+    (number.on_the_wire(), mark(&layout.object().0))
 }
 
 /// How much of a block and its proof a relay sends, after the `last` whole block on a connection.

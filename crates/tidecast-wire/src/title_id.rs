@@ -3,7 +3,25 @@
 use std::fmt;
 use std::net::IpAddr;
 
+use minicbor::{Decode, Encode};
+use serde::{Deserialize, Serialize};
+
 use crate::catalogue::Title;
+use crate::relay::ListedTitle;
+
+/// A title's place in the order of publishing. The next title takes it if a recovery loses the publish.
+///
+/// So it can't be compared, and can't be a key. Use [`TitleId`] for both.
+///
+/// ```compile_fail,E0369
+/// fn is_same(a: &tidecast_wire::catalogue::Title, b: &tidecast_wire::catalogue::Title) -> bool {
+///     a.number == b.number
+/// }
+/// ```
+#[derive(Clone, Copy, Serialize, Deserialize, Encode, Decode)]
+#[cbor(transparent)]
+#[serde(transparent)]
+pub struct TitleNumber(u32);
 
 /// The key for anything that is derived from a title and outlives one look at the catalogue.
 ///
@@ -22,15 +40,44 @@ impl Title {
     /// Its identity.
     pub fn id(&self) -> TitleId {
         let parts = [self.incarnation.expose(), &self.layout.object().0, &self.reference];
-        let marks = parts.map(|bytes| u64::from_le_bytes(bytes.as_chunks().0[0]));
-        TitleId { number: self.number, marks, first_group: self.first_group }
+        TitleId { number: self.number.0, marks: parts.map(mark), first_group: self.first_group }
+    }
+}
+
+impl ListedTitle {
+    /// Its identity at a relay, which knows only its number and its object.
+    pub fn id(&self) -> TitleId {
+        TitleId {
+            number: self.number.0,
+            marks: [0, mark(&self.layout.object().0), 0],
+            first_group: None,
+        }
     }
 }
 
 impl TitleId {
-    /// What edges and relays call the title in their messages.
-    pub fn number(self) -> u32 {
-        self.number
+    /// Its title's number.
+    pub fn number(self) -> TitleNumber {
+        TitleNumber(self.number)
+    }
+}
+
+impl TitleNumber {
+    /// What messages call the title, and what its groups and senders are chosen by. Keep nothing under it.
+    pub fn on_the_wire(self) -> u32 {
+        self.0
+    }
+}
+
+impl From<u32> for TitleNumber {
+    fn from(number: u32) -> Self {
+        Self(number)
+    }
+}
+
+impl fmt::Debug for TitleNumber {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(f)
     }
 }
 
@@ -38,4 +85,9 @@ impl fmt::Debug for TitleId {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "TitleId({})", self.number)
     }
+}
+
+/// The start of a hash or a secret.
+pub(crate) fn mark(bytes: &[u8; 32]) -> u64 {
+    u64::from_le_bytes(bytes.as_chunks().0[0])
 }

@@ -247,7 +247,7 @@ impl TitleStatus {
             // No edge fetches from one that only votes, so what that has kept is no copy.
             let copy = store.object(&title.layout.stored()).filter(|_| !only_votes);
             Self {
-                consoles: stats.downloads(title.number),
+                consoles: stats.downloads(title.id()),
                 completed: outcomes.titles.get(name).copied().unwrap_or(0),
                 failed: outcomes.failed_titles.get(name).copied().unwrap_or(0),
                 crowd: stats.census.title(name).map(Box::new),

@@ -19,9 +19,8 @@ impl Builds<'_> {
             }
             Some(index) if !index.withdrawn => {
                 // All of a preload's encrypted parts are listed before its preview.
-                let is_plain =
-                    catalogue.preview_of(build).is_some_and(|it| part.number > it.number);
-                let old = catalogue.parts(build).find(|(_, old)| old.number == part.number);
+                let is_plain = catalogue.preview_of(build).is_some_and(|it| part.id() > it.id());
+                let old = catalogue.parts(build).find(|(_, old)| old.id() == part.id());
                 let is_open = old.is_some_and(|(_, old)| catalogue.is_open(build, old));
                 let release_at = index.release_at.filter(|_| !is_open);
                 Ok(Title { withdrawn: is_plain, release_at, ..part })

@@ -138,7 +138,7 @@ impl State {
             None if title.plan.channels.len() > MAX_CHANNELS => {
                 return Err(Rejection::TooManyChannels(title.plan.channels.len()));
             }
-            None => Title { number: titles.len() as u32, withdrawn: false, ..title },
+            None => Title { number: (titles.len() as u32).into(), withdrawn: false, ..title },
         })
     }
 

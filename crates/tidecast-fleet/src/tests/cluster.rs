@@ -311,5 +311,8 @@ pub fn name(text: &str) -> Name {
 
 pub fn title_of(object: u8) -> Title {
     let layout = Layout::new(ObjectId([object; 32]), 1 << 20, 16).unwrap();
-    Title { number: u32::MAX, ..Title::new(layout, Plan::default(), Secret::new(rand::random())) }
+    Title {
+        number: u32::MAX.into(),
+        ..Title::new(layout, Plan::default(), Secret::new(rand::random()))
+    }
 }

@@ -36,7 +36,7 @@ async fn a_name_never_changes_its_bytes() {
         published.map(|()| cluster.catalogue(through).titles[&name(text)].clone())
     };
     let (first, second) = (publish(0, "a", 1).await.unwrap(), publish(1, "b", 2).await.unwrap());
-    assert_eq!((first.number, second.number), (0, 1));
+    assert_eq!((first.number.on_the_wire(), second.number.on_the_wire()), (0, 1));
     assert_eq!(publish(2, "a", 1).await.unwrap(), first);
 
     cluster.edit(1, Edit::Withdraw(name("a"))).await.unwrap();

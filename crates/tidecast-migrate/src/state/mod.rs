@@ -276,7 +276,7 @@ impl State {
             None if title.plan.channels.len() > MAX_CHANNELS => {
                 return Err(Rejected);
             }
-            None => Title { number: titles.len() as u32, withdrawn: false, ..title },
+            None => Title { number: (titles.len() as u32).into(), withdrawn: false, ..title },
         };
         self.edit().titles.insert(name, Arc::new(title));
         Ok(())
@@ -380,7 +380,9 @@ mod tests {
         let titles = state.titles();
         let publish = |name, byte| {
             let new = Title::reserved(7, Some(ObjectId([byte; 32])), None);
-            titles[name].filled_with(&new).map(|it| (it.number, it.release_at, it.withdrawn))
+            titles[name]
+                .filled_with(&new)
+                .map(|it| (it.number.on_the_wire(), it.release_at, it.withdrawn))
         };
         assert_eq!([publish(&bound, 1), publish(&bound, 2)], [Some((0, Some(9), false)), None]);
         assert_eq!(publish(&unbound, 2), Some((1, Some(9), false)));

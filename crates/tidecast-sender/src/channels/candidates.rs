@@ -32,7 +32,7 @@ pub(super) struct Candidates {
 impl Candidates {
     pub fn new(title: &Title, all: Vec<Candidate>, absent: Vec<Candidate>) -> Self {
         let rankings = vec![OnceLock::new(); title.plan.channels.len()];
-        Self { title: title.number, all, absent, rankings }
+        Self { title: title.number.on_the_wire(), all, absent, rankings }
     }
 
     /// A channel's candidates, first choice first.

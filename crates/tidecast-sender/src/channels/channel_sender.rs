@@ -218,7 +218,7 @@ impl ChannelSender {
             self.follow_catalogue(moment, blocks);
         }
         let mut demand_items = Vec::new();
-        self.gather_demand(now, beat, &mut demand_items);
+        self.gather_demand(moment, beat, &mut demand_items);
         let can_send = moment.lease().is_some()
             && moment.catalogue.edges.contains_key(&self.me)
             && !self.draining
@@ -235,7 +235,8 @@ impl ChannelSender {
             let (hears, vouches) = (self.peers.hears(), self.peers.vouches(now));
             let connections = self.shared.stats.connections.get();
             let unsendable = self.title_states.iter().filter(|(_, it)| !it.is_sendable());
-            let mut unsendable = Vec::from_iter(unsendable.map(|(title, _)| title.number()));
+            let mut unsendable =
+                Vec::from_iter(unsendable.map(|(title, _)| title.number().on_the_wire()));
             unsendable.sort_unstable();
             let (lacks, pages) = lacking::tell(&unsendable);
             items.extend(pages);
@@ -266,8 +267,9 @@ impl ChannelSender {
 
     fn follow_catalogue(&mut self, moment: Moment<'_>, blocks: &mut dyn Blocks) {
         let served = moment.catalogue.titles.values().filter(|title| !title.withdrawn);
-        self.numbered = served.clone().map(|title| (title.number, title.id())).collect();
-        self.title_states.retain(|id, _| self.numbered.get(&id.number()) == Some(id));
+        self.numbered =
+            served.clone().map(|title| (title.number.on_the_wire(), title.id())).collect();
+        self.title_states.retain(|id, _| self.numbered.get(&id.number().on_the_wire()) == Some(id));
         for title in served {
             let title_state = self.title_states.entry(title.id());
             let title_state = title_state.or_insert_with(|| TitleState::new(moment.now, title));
@@ -279,8 +281,8 @@ impl ChannelSender {
     }
 
     /// Adds items for what this edge's consoles want.
-    fn gather_demand(&mut self, now: Time, beat: bool, items: &mut Vec<Item>) {
-        let shared = self.shared.clone();
+    fn gather_demand(&mut self, moment: Moment<'_>, beat: bool, items: &mut Vec<Item>) {
+        let (now, shared) = (moment.now, self.shared.clone());
         let mut demand = shared.demand();
         let is_pressing = std::mem::take(&mut demand.news)
             && demand.titles.iter().any(|(title, demand)| {
@@ -300,7 +302,9 @@ impl ChannelSender {
                 let Miss { source, link, is_only_sender } = miss;
                 items.push(Item::Unreached { source, link, is_only_sender });
             }
-            let departed = shared.stats.outcome_counter().ask(now, self.peers.is_certain());
+            let is_listed = |title: &_| moment.catalogue.titles.contains_key(title);
+            let departed =
+                shared.stats.outcome_counter().ask(now, self.peers.is_certain(), is_listed);
             items.extend(departed.chunks(ASKED_AT_ONCE).map(|it| Item::Departed(it.into())));
         }
         demand.titles.retain(|title, demand| {
@@ -331,7 +335,7 @@ impl ChannelSender {
             let sendable = title_state.is_sendable();
             let candidacy = |edge| match edge == me {
                 true => (ready && sendable).then_some(own_standing),
-                false => peers.standing(edge, title.number()),
+                false => peers.standing(edge, title.number().on_the_wire()),
             };
             if peers.is_certain() {
                 let (mut candidates, mut absent) = (Vec::new(), Vec::new());

@@ -117,7 +117,7 @@ impl TitleState {
     /// Turns what this edge's consoles have said into items. What its members may use goes out
     /// when it changes, and otherwise only if `refresh` is set.
     pub fn tell_demand(&mut self, demand: &mut TitleDemand, refresh: bool, items: &mut Vec<Item>) {
-        let title = self.channel_map.title.number;
+        let title = self.channel_map.title.number.on_the_wire();
         let abandoned = mem::take(&mut demand.abandoned).into_iter();
         items.extend(abandoned.map(|channel| Item::Abandoned { title, channel }));
         for ((channel, wanted), told) in (0..).zip(demand.wanted()).zip(&mut self.told) {
@@ -129,7 +129,7 @@ impl TitleState {
     }
 
     pub fn tell_claims(&self, now: Time, me: EdgeId, items: &mut Vec<Item>) {
-        let title = self.channel_map.title.number;
+        let title = self.channel_map.title.number.on_the_wire();
         items.extend((0..).zip(&self.elections).filter_map(|(channel, election)| {
             let Claim { term, layers, standby, released, .. } = election.own_claim(now, me)?;
             Some(Item::Sending { title, channel, term, layers, standby, released })

@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 use tidecast_wire::ids::{ConsoleId, Name};
 use tidecast_wire::network_map::{LinkIndex, NetworkMap};
 use tidecast_wire::time::Time;
+use tidecast_wire::title_id::TitleId;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// The downloads that fit in a heartbeat.
@@ -119,8 +120,10 @@ enum Links {
 }
 
 impl DownloadId {
-    pub(crate) fn new(console: &ConsoleId, title: u32) -> Self {
-        Self { hash: xxh3_64_with_seed(console.as_str().as_bytes(), title.into()) }
+    pub(crate) fn new(console: &ConsoleId, title: TitleId) -> Self {
+        // Edges of 0.5 must get the same hash, so it has only the number.
+        let seed = title.number().on_the_wire().into();
+        Self { hash: xxh3_64_with_seed(console.as_str().as_bytes(), seed) }
     }
 
     /// Names the report of its completion that followed so many `tries`.
@@ -190,7 +193,12 @@ impl OutcomeCounter {
 
     /// Begins a round, and returns the downloads to ask about. An edge that is not `in_touch` with
     /// the others learns nothing from their silence.
-    pub fn ask(&mut self, now: Time, in_touch: bool) -> Vec<Departed> {
+    pub fn ask(
+        &mut self,
+        now: Time,
+        in_touch: bool,
+        is_listed: impl Fn(&Name) -> bool,
+    ) -> Vec<Departed> {
         self.now = now;
         let mut asked = Vec::new();
         for queue in [1, 0].into_iter().filter(|_| in_touch) {
@@ -201,12 +209,15 @@ impl OutcomeCounter {
                 let Some(download) = self.awaited.get_mut(&id).filter(|it| it.left == left) else {
                     continue;
                 };
-                if now - left < AWAITED || download.rounds < ROUNDS {
+                // Its publish was lost, so its ID would next stand for a download of another title.
+                let is_lost = !is_listed(&download.title);
+                if !is_lost && (now - left < AWAITED || download.rounds < ROUNDS) {
                     download.rounds += 1;
                     let age_ms = (now - download.began).as_millis().try_into().unwrap_or(u32::MAX);
                     asked.push(Departed { id, age_ms });
                     turns.push(((id, left), download.rounds));
                 } else {
+                    download.rounds = ROUNDS;
                     download.count(&mut self.settled, u64::saturating_add);
                     self.awaited.remove(&id);
                 }
@@ -371,7 +382,7 @@ mod tests {
             }
             edges[0].complete(now, (report(1), Some(report(0))), &title, (&map, 0));
             for _ in 0..2 * ROUNDS {
-                let asked = edges[0].ask(now, true);
+                let asked = edges[0].ask(now, true, |_| true);
                 let found = Vec::from_iter(edges[1].find(now, &asked));
                 edges[0].note_found(&found);
             }
@@ -393,8 +404,9 @@ mod tests {
                 0,
             );
         }
-        (0..rounds)
-            .for_each(|round| _ = counter.ask(Time(Duration::from_millis(500) * round), true));
+        (0..rounds).for_each(|round| {
+            _ = counter.ask(Time(Duration::from_millis(500) * round), true, |_| true)
+        });
         counter
     }
 
@@ -414,16 +426,24 @@ mod tests {
             Time::default(),
         );
         assert_eq!(after.total(), before.total());
-        assert_eq!(after.ask(Time::default(), true).len(), 2);
+        assert_eq!(after.ask(Time::default(), true, |_| true).len(), 2);
         after.note_found(&[DownloadId { hash: 1 }]);
         assert_eq!(after.total(), after_failures(1, ROUNDS).total());
+    }
+
+    #[test]
+    fn a_failure_of_a_lost_publish_is_not_taken_back_for_the_title_that_has_its_number() {
+        let mut counter = after_failures(1, 1);
+        counter.ask(Time::default(), true, |_| false);
+        counter.begin(Time::default(), DownloadId { hash: 0 });
+        assert_eq!(counter.total(), after_failures(1, ROUNDS).total());
     }
 
     #[test]
     fn a_download_that_ends_just_before_its_edge_is_counted_after_the_restart() {
         let mut after = OutcomeCounter::default();
         after.restore(after_failures(1, 0).save(Duration::ZERO), Duration::ZERO, Time::default());
-        (0..ROUNDS).for_each(|_| _ = after.ask(Time::default(), true));
+        (0..ROUNDS).for_each(|_| _ = after.ask(Time::default(), true, |_| true));
         assert_eq!(after.total(), after_failures(1, ROUNDS).total());
     }
 
@@ -431,13 +451,13 @@ mod tests {
     fn a_crowd_that_never_returns_is_asked_about_a_few_heartbeats_at_a_time_and_then_forgotten() {
         let map = simplest_map();
         let (mut counter, start) = (OutcomeCounter::default(), Time(Duration::from_hours(9)));
-        counter.ask(start, true);
+        counter.ask(start, true, |_| true);
         (0..1000).for_each(|id| {
             let download = (DownloadId { hash: !id }, "patch".parse().unwrap());
             counter.leave(download, Time::default(), map.clone(), 0)
         });
         for second in 0..=AWAITED.as_secs() {
-            let asked = counter.ask(start + Duration::from_secs(second), true);
+            let asked = counter.ask(start + Duration::from_secs(second), true, |_| true);
             assert!(asked.len() <= HEARTBEATS.iter().sum::<usize>() * ASKED_AT_ONCE);
             assert!(
                 asked.chunks(ASKED_AT_ONCE).all(|it| minicbor::to_vec(it).unwrap().len() < 1000)

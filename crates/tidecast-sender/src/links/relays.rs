@@ -131,8 +131,11 @@ impl Relays {
             return Vec::new();
         };
         let now = now.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_secs();
-        let titles: BTreeMap<_, _> =
-            catalogue.titles.iter().map(|(name, title)| (title.number, (name, title))).collect();
+        let titles: BTreeMap<_, _> = catalogue
+            .titles
+            .iter()
+            .map(|(name, title)| (title.number.on_the_wire(), (name, title)))
+            .collect();
         let state_of = |key| lock(&self.table).up.get(&key).map(|known| known.state.clone());
         let status = |relay: &Relay| {
             let (state, origin) =
@@ -144,8 +147,9 @@ impl Relays {
                     && catalogue.may_relay(relay, name)
                     && origin.is_none_or(|it| it.may_hold(name))
             });
-            let missing =
-                allowed.take(MAX_RELAY_TITLES).filter(|it| !stored.contains(&it.1.number));
+            let missing = allowed
+                .take(MAX_RELAY_TITLES)
+                .filter(|it| !stored.contains(&it.1.number.on_the_wire()));
             let missing = Vec::from_iter(missing);
             // A cache serves from its origin's disk. A disk that is full keeps the newest titles.
             let disk = state.as_ref().and_then(|_| state_of(origin.unwrap_or(relay).key));
@@ -240,14 +244,15 @@ impl Relays {
         let Some(map) = map.as_ref().filter(|map| !map.relays().is_empty()) else {
             return Vec::new();
         };
+        let number = title.number.on_the_wire();
         let seed = xxh3_64(console.as_str().as_bytes());
         let round = (now.0.as_secs() / TICKET_RENEWAL.as_secs()).wrapping_add(seed);
         let rank = |(distance, relay): (usize, &Relay)| {
             let &Relay { key, link, origin, .. } = relay;
             let address = relay.addresses().find(|it| it.is_ipv6() == address.is_ipv6())?;
             let state = up.get(&key).map(|known| &known.state);
-            let is_filling = state.is_some_and(|state| state.filling.contains(&title.number));
-            let state = state.filter(|state| is_filling || state.titles.contains(&title.number));
+            let is_filling = state.is_some_and(|state| state.filling.contains(&number));
+            let state = state.filter(|state| is_filling || state.titles.contains(&number));
             let prefers_https = state.is_some_and(|state| state.prefers_https);
             let is_current = current == Some(key);
             // A console is part of its own relay's load, so it stays, unless it was sent there with a crowd.
@@ -255,15 +260,13 @@ impl Relays {
             let is_full = is_busy && (!is_current || is_filling);
             let is_ready = |other: &Relay| {
                 let state = up.get(&other.key).map(|known| &known.state);
-                state.is_some_and(|it| {
-                    it.titles.contains(&title.number) && !self::is_busy(other, it)
-                })
+                state.is_some_and(|it| it.titles.contains(&number) && !self::is_busy(other, it))
             };
             let stays = is_current
                 && !round.is_multiple_of(if is_busy { RETURN_FROM_BUSY } else { RETURN })
                 && !(is_filling && map.relays_at(link).any(is_ready));
             // Weighted rendezvous hashing.
-            let seed = if is_filling { title.number.into() } else { seed };
+            let seed = if is_filling { number.into() } else { seed };
             let draw = (xxh3_64_with_seed(&key.0, seed) as f64 + 1.0) / u64::MAX as f64;
             let order =
                 ((!stays, is_full, distance, is_filling), -draw.ln() / relay.rate_bps as f64);

@@ -150,10 +150,11 @@ impl LinkReview {
             self.table = Arc::new(self.table.succeeded_by(now, map.clone()));
         }
         let titles = catalogue.titles.values();
-        let is_known =
-            |it: &Arc<Title>| self.titles.get(&it.number).map(|it| it.id()) == Some(it.id());
+        let is_known = |it: &Arc<Title>| {
+            self.titles.get(&it.number.on_the_wire()).map(|it| it.id()) == Some(it.id())
+        };
         if self.titles.len() != titles.len() || !titles.clone().all(is_known) {
-            self.titles = titles.map(|title| (title.number, title.clone())).collect();
+            self.titles = titles.map(|title| (title.number.on_the_wire(), title.clone())).collect();
         }
     }
 }

@@ -157,7 +157,8 @@ impl LinkTable {
     }
 
     pub(super) fn cost_of(&self, title: &Title, stack: Stack) -> Arc<TitleCost> {
-        let number = title.number | if stack == Stack::AddedIpv6 { ADDED_IPV6 } else { 0 };
+        let number =
+            title.number.on_the_wire() | if stack == Stack::AddedIpv6 { ADDED_IPV6 } else { 0 };
         let key = (number, Some(title.id()));
         let make = || {
             let mut cost = TitleCost::new(number, &title.plan, &title.layout);

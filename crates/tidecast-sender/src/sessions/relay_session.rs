@@ -90,13 +90,15 @@ impl RelaySession {
         let relay = map.relay(self.key).ok_or(Refusal::BadToken)?;
         let (fleet_now, _) = moment.lease().ok_or(Refusal::NoQuorum)?;
         self.heard = now;
+        let state = state.checked(catalogue);
         let is_its_own = |cache: &&Relay| cache.origin == Some(self.key);
         for (key, consoles) in caches {
             if let Some(cache) = map.relay_or_cache(key).filter(is_its_own) {
                 let (mut titles, mut filling) = (state.titles.clone(), state.filling.clone());
                 if cache.title_prefix.is_some() {
                     let allowed = catalogue.titles.iter().filter(|(name, _)| cache.may_hold(name));
-                    let allowed = BTreeSet::from_iter(allowed.map(|(_, title)| title.number));
+                    let allowed =
+                        BTreeSet::from_iter(allowed.map(|(_, title)| title.number.on_the_wire()));
                     titles.retain(|number| allowed.contains(number));
                     filling.retain(|number| allowed.contains(number));
                 }
@@ -237,7 +239,7 @@ fn titles_for(relay: &Relay, catalogue: &Catalogue, wall_clock: u64) -> Vec<List
     let allowed =
         |(name, title): &(&Name, &Arc<Title>)| !title.withdrawn && catalogue.may_relay(relay, name);
     let mut titles: Vec<_> = catalogue.titles.iter().filter(allowed).collect();
-    titles.sort_by_key(|(_, title)| std::cmp::Reverse(title.number));
+    titles.sort_by_cached_key(|(_, title)| std::cmp::Reverse(title.id()));
     let titles = titles.into_iter().take(MAX_RELAY_TITLES).map(|(name, title)| ListedTitle {
         number: title.number,
         name: name.clone(),

@@ -101,8 +101,8 @@ impl Session {
         let (title, links, now) = (keyring.title(), fleet_view.links.clone(), moment.now);
         shared.demand().title(title).receivers += 1;
         if !identity.is_relay() {
-            shared.stats.begin_download(title.number);
-            let id = DownloadId::new(&identity.console, title.number);
+            shared.stats.begin_download(title.id());
+            let id = DownloadId::new(&identity.console, title.id());
             if !identity.only_looks {
                 shared.stats.outcome_counter().begin(now, id);
             }

@@ -421,7 +421,7 @@ impl SessionTable {
                 let link = map.link(map.link_of(address_of(session_id, connections)));
                 // One that was sent back to wait has not failed.
                 if let Some(title) = moment.catalogue.titles.get(&identity.name) {
-                    let id = DownloadId::new(&identity.console, title.number);
+                    let id = DownloadId::new(&identity.console, title.id());
                     shared.stats.outcome_counter().begin(moment.now, id);
                 }
                 let waiter = Waiter::new(identity, place, &link.name, shared);

@@ -158,7 +158,7 @@ fn titles_that_no_edge_can_send_cost_the_others_nothing() {
     let mut edge = Edge::new(3, room_for(1));
     let sound = edge.catalogue.titles.values().next().unwrap().clone();
     for number in 1..=70 {
-        let mut lost = Title { number, ..Title::clone(&sound) };
+        let mut lost = Title { number: u32::into(number), ..Title::clone(&sound) };
         lost.reference[0] ^= 1;
         edge.catalogue.titles.insert(format!("z{number}").parse().unwrap(), lost.into());
     }

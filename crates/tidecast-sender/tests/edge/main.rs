@@ -70,7 +70,7 @@ impl Edge {
         let title = Title::new(layout, plan, Secret::new([1; 32]));
         let title = |number: usize| {
             let incarnation = Secret::new([number as u8 + 1; 32]);
-            let title = Title { number: number as u32, incarnation, ..title.clone() };
+            let title = Title { number: (number as u32).into(), incarnation, ..title.clone() };
             (title_name(number), title.into())
         };
         let epoch = |index: u8| {

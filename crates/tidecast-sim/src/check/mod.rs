@@ -34,6 +34,8 @@ use crate::{Scenario, Trouble};
 pub enum Breach {
     #[error("promise 1: console {console} was handed wrong or repeated bytes at offset {offset}")]
     WrongBytes { console: usize, offset: u64 },
+    #[error("promise 1: edge {edge} served a title though its history conflicts with the archive")]
+    ServedAtConflict { edge: usize },
     #[error("console {console} passed a row as authentic that no edge sent")]
     WrongRow { console: usize },
     #[error("promise 1: console {console} finished without the whole object")]

@@ -44,6 +44,13 @@ fn the_promises_hold_for_consoles_that_wait_and_for_homes_that_block_udp() {
 }
 
 #[test]
+fn an_edge_that_outlives_a_lost_publish_serves_the_next_title_or_nothing() {
+    let (outcomes, failures) = sweep(Trial::LostTail, 0..40, 2, false);
+    assert!(failures.is_empty(), "{}", failures.join("\n"));
+    assert!(outcomes.iter().any(|outcome| outcome.took.contains(&None)), "no download was cut");
+}
+
+#[test]
 fn consoles_keep_what_they_are_sent_on_a_small_share_of_a_link() {
     let (_, failures) = sweep(Trial::Thin, 0..12, 2, false);
     assert!(failures.is_empty(), "{}", failures.join("\n"));

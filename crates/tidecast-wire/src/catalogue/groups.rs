@@ -130,7 +130,7 @@ fn groups_of(title: &Title, family: IpAddr) -> Range<u128> {
     // A title that was given none in this family has a place by its number, clear of flooded groups.
     let by_number = || {
         let groups = if family.is_ipv4() { ETHERNET_PERIOD } else { IPV6_GROUPS };
-        let place = 1 + u128::from(title.number) % (groups / NUMBERED_RUN - 1);
+        let place = 1 + u128::from(title.number.on_the_wire()) % (groups / NUMBERED_RUN - 1);
         bits(GroupRange::of_family(family).0.network()) + place * NUMBERED_RUN
     };
     let given = title.first_group.filter(|group| group.is_ipv4() == family.is_ipv4());

@@ -29,6 +29,7 @@ use crate::packet::reference_digest;
 use crate::secret::Secret;
 use crate::serials::RevokedSerials;
 use crate::time::FleetTime;
+use crate::title_id::TitleNumber;
 use crate::token::TokenKeys;
 
 /// How long one key is in use.
@@ -114,11 +115,11 @@ pub enum Stack {
 }
 
 /// A published object and its channels.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(try_from = "stored::StoredTitle")]
 pub struct Title {
     /// Counts titles from 0 in the order of publishing.
-    pub number: u32,
+    pub number: TitleNumber,
     /// The object.
     pub layout: Layout,
     /// Its channels and their layers.
@@ -139,7 +140,7 @@ impl Title {
     /// A title as it is proposed, with this build's reference digest. The log fills in its number.
     pub fn new(layout: Layout, plan: Plan, incarnation: Secret) -> Self {
         Self {
-            number: 0,
+            number: 0.into(),
             layout,
             reference: reference_digest(&layout, &plan),
             plan,
@@ -148,6 +149,25 @@ impl Title {
             release_at: None,
             withdrawn: false,
         }
+    }
+}
+
+impl PartialEq for Title {
+    fn eq(&self, other: &Self) -> bool {
+        let Self {
+            number: _,
+            layout,
+            plan,
+            incarnation,
+            reference,
+            first_group: _,
+            release_at,
+            withdrawn,
+        } = self;
+        self.id() == other.id()
+            && (layout, plan, incarnation) == (&other.layout, &other.plan, &other.incarnation)
+            && (reference, release_at, withdrawn)
+                == (&other.reference, &other.release_at, &other.withdrawn)
     }
 }
 

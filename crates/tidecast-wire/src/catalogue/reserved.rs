@@ -15,7 +15,7 @@ impl Title {
     pub fn reserved(number: u32, object: Option<ObjectId>, release_at: Option<u64>) -> Self {
         let layout = Layout::new(object.unwrap_or(ObjectId(UNKNOWN)), 1, *BLOCK_LOG2.start());
         Self {
-            number,
+            number: number.into(),
             layout: layout.expect("any block holds one byte"),
             plan: Plan::default(),
             incarnation: Secret::new(UNKNOWN),

@@ -54,7 +54,7 @@ impl TryFrom<StoredTitle> for Title {
             _ => return Err("a title has either a plan or stripes"),
         };
         Ok(Self {
-            number,
+            number: number.into(),
             layout,
             plan,
             incarnation,

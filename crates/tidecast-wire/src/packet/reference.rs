@@ -22,7 +22,7 @@ pub fn reference_digest(layout: &Layout, plan: &Plan) -> [u8; 32] {
     }
     let public = Secret::new(layout.object().0);
     let title = Title {
-        number: 0,
+        number: 0.into(),
         layout: *layout,
         plan: plan.clone(),
         incarnation: public.clone(),

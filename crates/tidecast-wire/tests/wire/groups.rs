@@ -61,7 +61,8 @@ fn a_full_range_is_an_error_until_a_title_is_withdrawn() {
 #[test]
 fn no_two_titles_of_a_full_log_share_an_ipv6_group() {
     let (title, ipv6) = (title(3, None), "::1".parse().unwrap());
-    let groups = (0..1 << 16).map(|number| Title { number, ..title.clone() }.group(0, ipv6));
+    let groups = (0..1 << 16)
+        .map(|number: u32| Title { number: number.into(), ..title.clone() }.group(0, ipv6));
     assert_eq!(BTreeSet::from_iter(groups).len(), 1 << 16);
 }
 

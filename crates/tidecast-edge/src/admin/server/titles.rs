@@ -164,7 +164,7 @@ impl Server {
         let catalogue = self.catalogue(committed);
         let is_asked = |name: &Name| of.as_ref().is_none_or(|of| name.whole() == of.as_str());
         let status = |(name, title): (&Name, &Arc<Title>)| TitleStatus {
-            number: committed.then_some(title.number),
+            number: committed.then_some(title.number.on_the_wire()),
             ..TitleStatus::new(name.clone(), title)
         };
         catalogue.titles.iter().filter(|(name, _)| is_asked(name)).map(status).collect()

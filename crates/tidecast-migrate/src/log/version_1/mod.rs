@@ -85,7 +85,7 @@ fn title(old: old::Title) -> Result<Title> {
     let rates_bps: Vec<_> = old.stripes.iter().map(|stripe| stripe.rate_bps).collect();
     let plan = Plan::in_place_of_stripes(&layout, &rates_bps);
     Ok(Title {
-        number: old.number,
+        number: old.number.into(),
         release_at: old.release_at,
         withdrawn: old.withdrawn,
         ..Title::new(layout, plan, Secret::new(old.incarnation))
@@ -146,7 +146,13 @@ mod tests {
         assert_eq!(from_snapshot.revoked, from_entries.revoked);
         let titles: Vec<_> = (from_snapshot.titles.iter())
             .map(|(name, t)| {
-                (name.as_str(), t.number, t.layout.object(), t.release_at, t.withdrawn)
+                (
+                    name.as_str(),
+                    t.number.on_the_wire(),
+                    t.layout.object(),
+                    t.release_at,
+                    t.withdrawn,
+                )
             })
             .collect();
         // "in snapshot" and "in log" were each published again with another time, which had no effect.

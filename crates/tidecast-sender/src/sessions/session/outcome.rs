@@ -23,7 +23,7 @@ impl Session {
 
     pub(super) fn count_outcome(&mut self, shared: &SharedState) {
         let (map, link) = (&self.attachment.table().map, self.attachment.link());
-        let title = self.grants.title().number;
+        let title = self.grants.title().id();
         shared.stats.end_download(title);
         let mut counter = shared.stats.outcome_counter();
         let id = DownloadId::new(&self.identity.console, title);

@@ -1,5 +1,9 @@
 //! What an edge says of its relays.
 
+use tidecast_wire::ids::ObjectId;
+use tidecast_wire::layout::Layout;
+use tidecast_wire::relay::holding;
+
 use super::*;
 
 #[test]
@@ -30,11 +34,26 @@ fn a_relay_is_awaited_while_it_fetches_a_title_or_lacks_one_that_is_yet_to_be_re
 }
 
 #[test]
+fn a_relay_with_the_object_of_a_lost_publish_is_not_taken_to_have_the_title_of_that_number() {
+    let mut shard = edge_with(vec![relay(0, 1, 1)]);
+    let lost = Layout::new(ObjectId([9; 32]), 1 << 20, 14).unwrap();
+    for (at, layout, held) in [(1200, lost, 0), (2400, shard.title().layout, 1)] {
+        shard.run_until(at);
+        let holdings = Some(vec![holding(0.into(), &layout)]);
+        let state = RelayState { titles: vec![0], holdings, ..RelayState::default() };
+        let (sent, caches) = (shard.edge.now, Vec::new());
+        ask(&mut shard, RELAY, RelayRequest::Report { sent, state, caches });
+        let status = &shard.edge.stats.relays.statuses(&shard.edge.catalogue, UNIX_EPOCH)[0];
+        assert_eq!((status.titles.len(), status.awaited_title.is_some()), (held, held == 0));
+    }
+}
+
+#[test]
 fn no_relay_is_awaited_for_the_index_of_a_preload() {
     let Edge { stats, catalogue, .. } = &mut edge_with(vec![relay(0, 0, 1)]).edge;
     let (index, title) = catalogue.titles.first_key_value().unwrap();
     let (preview, mut title) = (index.preview().unwrap(), title.as_ref().clone());
-    title.number = 1;
+    title.number = 1.into();
     catalogue.titles.insert(preview, title.into());
     assert_eq!(stats.relays.statuses(catalogue, UNIX_EPOCH)[0].titles_missing, 1);
 }
