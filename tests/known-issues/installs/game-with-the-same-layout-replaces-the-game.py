@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Another game replaces the installed one, if they have the same paths and their names have no version.
+"""Another game with the same paths must not replace the installed one, though no name has a version. It must pass.
 
 Expected: it is refused, with nothing changed. With CONTROL=1 the names end in a version.
 """

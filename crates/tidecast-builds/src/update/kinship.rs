@@ -5,7 +5,13 @@ use std::collections::HashSet;
 use minicbor::{Decode, Encode};
 use tidecast_wire::ids::Name;
 
+use super::naming::{Versioned, split, words};
+use crate::index::Index;
 use crate::manifest::{BuildId, Entry, Manifest, PieceHash, folded, name_of, parent};
+
+/// Shares of the installed bytes.
+const MOST: f64 = 0.5;
+const NEARLY_ALL: f64 = 0.95;
 
 /// What a build is called and what it is a version of, as far as that is known.
 #[derive(Clone, Default, Encode, Decode)]
@@ -15,12 +21,24 @@ pub struct Names {
     /// The branch that it was asked for by.
     #[n(1)]
     pub branch: Option<Name>,
-    /// Its index's [kin](crate::Index::kin).
+    /// Its index's [kin](Index::kin), and the versions that the folder has held.
     #[n(2)]
     pub kin: Vec<BuildId>,
     /// Whether all that is known. A folder that 0.5 installed, or that has no record, may be from any branch.
     #[n(3)]
     pub are_whole: bool,
+}
+
+impl Names {
+    /// Keeps what was known of a version that the folder held, so that the player can go back to it or its branch.
+    pub fn inherit(&mut self, earlier: &Self) {
+        self.branch = self.branch.take().or(earlier.branch.clone());
+        for build in &earlier.kin {
+            if !self.kin.contains(build) && self.kin.len() < 2 * Index::MAX_KIN {
+                self.kin.push(*build);
+            }
+        }
+    }
 }
 
 /// What the patches say of two builds. A link alone proves nothing, as `publish` links any builds whose
@@ -39,7 +57,8 @@ struct Share {
     files: f64,
 }
 
-/// The studio's word settles it, by a branch or by `--from`. Without that, the files must show it.
+/// The studio's word settles it: a branch, `--from`, or names that differ only in a version. Without that,
+/// the new build must have most of the old one's bytes. A layout alone shows nothing, as games share engines.
 pub fn are_versions(
     (old, old_names): (&Manifest, &Names),
     (new, new_names): (&Manifest, &Names),
@@ -52,35 +71,76 @@ pub fn are_versions(
     if is_declared || old_names.branch.is_some() && old_names.branch == new_names.branch {
         return true;
     }
-    let names = old_names.build.as_ref().zip(new_names.build.as_ref());
-    let agree = |part: fn(&str) -> Option<String>| {
-        names.and_then(|(old, new)| Some(part(old.as_str())? == part(new.as_str())?))
-    };
     let pieces: HashSet<_> = new.hashes().iter().collect();
     let kept =
         old.files().flat_map(Entry::pieces).filter(|it| pieces.contains(&old.hashes()[it.number]));
-    let kept = kept.map(|piece| piece.len as f64).sum::<f64>() / old.size().max(1) as f64;
+    let kept = kept.map(|piece| piece.len as f64).sum::<f64>();
+    let shares_pieces = kept > 0.0;
+    let kept = kept.max(reused * new.size().min(old.size()) as f64) / old.size().max(1) as f64;
     let (same_path, like_path) = (share(old, new, folded), share(old, new, pattern));
     let has_same_layout = same_path.bytes >= 0.5
         || same_path.files > 0.0 && like_path.bytes >= 0.75 && like_path.files >= 0.75;
+    let shares_anything = reused >= MOST || shares_pieces || like_path.files > 0.0;
 
-    // A branch's builds may change their names, as from `kestrel-beta-0.9` to `kestrel-1.0`.
-    let may_be_its_branch = !old_names.are_whole && new_names.branch.is_some();
-    let is_one_product = agree(product).filter(|_| !may_be_its_branch).or(agree(studio));
-
-    if kept >= 0.5 || reused * new.size().min(old.size()) as f64 > old.size() as f64 / 2.0 {
-        true
-    } else if names.is_none() && !follows && kept == 0.0 {
-        false
-    } else if agree(series) == Some(true) {
-        reused >= 0.5 || kept + like_path.files > 0.0
-    } else if is_one_product == Some(false) {
-        // Two games have one layout if they have one engine. An index of 0.5 declares nothing, but only
-        // `--from` linked such names.
-        has_same_layout && follows && agree(|name| Some(stem(name).into())) == Some(false)
-    } else {
-        has_same_layout || follows && same_path.files > 0.5
+    match said_by(old_names, new_names) {
+        Said::OneBuildLine => shares_anything,
+        Said::OneProduct => kept >= MOST || has_same_layout || follows && same_path.files > 0.5,
+        // An index of 0.5 declares nothing, but only `--from` linked names that start differently.
+        _ if follows && !could_be_linked_by_name(old_names, new_names) => {
+            kept >= MOST || has_same_layout
+        }
+        Said::Nothing => kept >= MOST,
+        Said::TwoProducts => kept >= NEARLY_ALL,
     }
+}
+
+/// What two builds' names and branches say of them.
+enum Said {
+    /// They differ only in what is surely a version.
+    OneBuildLine,
+    /// One may still be an add-on for the other, as `kestrel-1.0-maps` is.
+    OneProduct,
+    Nothing,
+    TwoProducts,
+}
+
+fn said_by(old_names: &Names, new_names: &Names) -> Said {
+    let (Some(old), Some(new)) = (&old_names.build, &new_names.build) else { return Said::Nothing };
+    let (old, new) = (old.as_str(), new.as_str());
+    let versioned = Versioned::of(old).zip(Versioned::of(new));
+    if let Some((old, new)) = versioned.as_ref().filter(|(old, new)| old.product == new.product) {
+        let is_one_line = old.variant.is_some() && old.variant == new.variant;
+        return if is_one_line { Said::OneBuildLine } else { Said::OneProduct };
+    }
+    let starts_alike = words(old).starts_with(&start_of(new, new_names))
+        && words(new).starts_with(&start_of(old, old_names));
+    let diverge = versioned.is_some_and(|(old, new)| {
+        old.product.iter().zip(&new.product).any(|(old, new)| old != new)
+    });
+    if !starts_alike {
+        Said::TwoProducts
+    } else if !old_names.are_whole && new_names.branch.is_some() {
+        // It may be the branch that 0.5 did not record, whose builds may be called anything.
+        Said::OneProduct
+    } else if diverge {
+        Said::TwoProducts
+    } else {
+        Said::Nothing
+    }
+}
+
+/// The words that a build's name shares with its branch, as `sku-104` does with `sku-104-live`, or its first.
+fn start_of<'a>(build: &'a str, names: &Names) -> Vec<&'a str> {
+    let mut branch = names.branch.as_ref().map_or(Vec::new(), |it| words(it.as_str()));
+    branch.pop();
+    let mut build = words(build);
+    build.truncate(build.iter().zip(&branch).take_while(|(own, its)| own == its).count().max(1));
+    build
+}
+
+fn could_be_linked_by_name(old: &Names, new: &Names) -> bool {
+    let names = old.build.as_ref().zip(new.build.as_ref());
+    names.is_some_and(|(old, new)| split(old.as_str()).0 == split(new.as_str()).0)
 }
 
 /// That of the old files for which the new build has one with the same key.
@@ -100,32 +160,4 @@ fn pattern(path: &str) -> PieceHash {
     let start = name.split(|letter: char| !letter.is_alphabetic()).next().unwrap_or_default();
     let extension = name.rsplit_once('.').map_or("", |(_, extension)| extension);
     folded(&format!("{}/{start}.{extension}", parent(path)))
-}
-
-/// The same for `kestrel-1.0` and `kestrel-v2.0.1`, but not for `sku-104-1.0` and `sku-209-1.0`.
-fn series(name: &str) -> Option<String> {
-    Some(Vec::from_iter(words(name).filter(|word| !is_version(word))).join("-"))
-}
-
-/// What comes before the version, if there is one.
-fn product(name: &str) -> Option<String> {
-    Some(Vec::from_iter(words(name).take(words(name).position(is_version)?)).join("-"))
-}
-
-fn words(name: &str) -> impl Iterator<Item = &str> {
-    name.split(['-', '_', '/', ' '])
-}
-
-/// A bare number is none, since it may be a product's code.
-fn is_version(word: &str) -> bool {
-    let number = word.strip_prefix('v').or(word.contains('.').then_some(word));
-    number.is_some_and(|it| !it.is_empty() && it.chars().all(|it| it.is_ascii_digit() || it == '.'))
-}
-
-fn studio(name: &str) -> Option<String> {
-    Some(name.split_once('-')?.0.into())
-}
-
-fn stem(name: &str) -> &str {
-    &name[..name.find(|letter: char| letter.is_ascii_digit()).unwrap_or(name.len())]
 }

@@ -7,6 +7,7 @@ mod commit;
 mod guard;
 mod journal;
 mod kinship;
+mod naming;
 mod obstacles;
 mod plan;
 mod reclaim;
@@ -91,6 +92,8 @@ struct Update<'a> {
     /// What the journal says, or will once there is one. With no record, its base is the empty build.
     journal: Journal,
     installed_as: Names,
+    /// What the wanted build is to be recorded as.
+    names: Names,
     /// The patch that is being downloaded.
     arriving: Option<Patch>,
 }
@@ -105,7 +108,13 @@ impl<'a> Update<'a> {
         let known = std::mem::replace(&mut journal.patches, index.patches.clone());
         journal.learn_patches([known, record.patches].concat());
         let work = Work::of(index.build);
-        Ok(Self { site, index, request, work, journal, installed_as, arriving: None })
+        let names = Names {
+            build: Some(index.full.owner.clone()),
+            branch: request.branch.clone(),
+            kin: index.kin.clone().unwrap_or_default(),
+            are_whole: true,
+        };
+        Ok(Self { site, index, request, work, journal, installed_as, names, arriving: None })
     }
 
     fn run(&mut self) -> Result<usize> {
@@ -184,6 +193,7 @@ impl<'a> Update<'a> {
         self.journal.notes.replaced.iter().for_each(|file| self.site.source.tell(file.clone()));
         let unfinished = self.journal.target.id();
         if unfinished == self.index.build {
+            self.journal.notes.names.iter().for_each(|names| self.names.inherit(names));
             self.work.remove_others(&mut self.site.disk)?;
             let full = Some(&self.index.full);
             return Transaction::resume(&mut self.site, &mut self.journal, full)
@@ -323,17 +333,8 @@ impl<'a> Update<'a> {
 
     fn aim_at(&mut self, target: Rc<Manifest>) -> Result<()> {
         self.check_kinship(&target)?;
-        (self.journal.target, self.journal.notes.names) = (target, Some(self.names()));
+        (self.journal.target, self.journal.notes.names) = (target, Some(self.names.clone()));
         Ok(())
-    }
-
-    fn names(&self) -> Names {
-        Names {
-            build: Some(self.index.full.owner.clone()),
-            branch: self.request.branch.clone(),
-            kin: self.index.kin.clone().unwrap_or_default(),
-            are_whole: true,
-        }
     }
 
     /// To find out after the downloads that they can't be applied would waste them.
@@ -351,7 +352,7 @@ impl<'a> Update<'a> {
 
     /// Fails if the folder holds another game, which the wanted build would delete. It asks only once.
     fn check_kinship(&mut self, wanted: &Manifest) -> Result<()> {
-        let (Index { build, earlier, full, .. }, names) = (self.index, self.names());
+        let Index { build, earlier, full, .. } = self.index;
         if std::mem::replace(&mut self.request.replace, true) {
             return Ok(());
         }
@@ -369,9 +370,22 @@ impl<'a> Update<'a> {
                     1.0 - cost as f64 / (full.length - full.frames_at).max(1) as f64
                 }),
             };
-            let mut known_as = self.journal.notes.names.iter().chain([&self.installed_as]);
-            let is_version = |it| kinship::are_versions((old, it), (wanted, &names), links);
-            if id == *build || known_as.any(is_version) {
+            // Version 0.5 recorded no name, but the index may have it.
+            let leading_there =
+                self.journal.patches.iter().filter(|it| it.to == id).map(|it| &it.part);
+            let listed = earlier.iter().filter(|it| it.0 == id).map(|it| &it.1);
+            let listed_as = listed.chain(leading_there).next().map(|part| &part.owner);
+            let known_as = self.journal.notes.names.iter().chain([&self.installed_as]);
+            let mut known_as = known_as
+                .map(|it| Names { build: it.build.as_ref().or(listed_as).cloned(), ..it.clone() });
+            let is_version =
+                |it: &Names| kinship::are_versions((old, it), (wanted, &self.names), links);
+            if let Some(mut earlier) = known_as.find(|it| id == *build || is_version(it)) {
+                // An unfinished update to another build may have been replacing the game.
+                if self.journal.notes.names.is_none() || self.journal.target.id() == *build {
+                    earlier.kin.splice(..0, (id != *build).then_some(id));
+                    self.names.inherit(&earlier);
+                }
                 return Ok(());
             }
             // The record outlives a folder that was deleted.
@@ -446,7 +460,7 @@ impl<'a> Update<'a> {
     /// Ends a transaction, after which the folder is the wanted build.
     fn record(&mut self) -> Result<()> {
         self.arrive(Notes::default())?;
-        let mut names = self.names();
+        let mut names = self.names.clone();
         let extra = minicbor::to_vec(&names).expect("a vector takes anything");
         let (disk, build) = (&mut self.site.disk, &self.journal.target);
         let new = Record::encode(build, (&self.journal.patches, Some(&self.index.full)), &extra);

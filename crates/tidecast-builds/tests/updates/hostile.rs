@@ -33,7 +33,7 @@ fn refusal(manifest: &[u8], packed_manifest: &[u8], frames: Vec<(Recipe, Vec<u8>
     let title = [packed_manifest, &compress(&recipes, &[], 1), &body].concat();
     let full = Part {
         key: None,
-        owner: "hostile".parse().unwrap(),
+        owner: "v1".parse().unwrap(),
         object: ObjectId(blake3::hash(&title).into()),
         length: title.len() as u64,
         table_at: packed_manifest.len() as u64,

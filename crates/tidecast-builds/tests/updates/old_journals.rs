@@ -58,6 +58,26 @@ fn a_folder_whose_record_names_no_branch_follows_its_own_and_refuses_another_gam
 }
 
 #[test]
+fn a_folder_of_0_5_is_not_given_up_to_another_game_for_its_layout_and_a_few_bytes() {
+    let engine = Tree::of(&[("engine", 90_000)]);
+    let [game, other] = [1, 2].map(|seed| engine.clone().file("main.pak", noise(seed, MIB)));
+    for (old, new, patches, branch, is_version) in [
+        ("kestrel-1.0", "hawk-1.0", 0, "", false),
+        ("sku-10442", "sku-20917", 1, "", false),
+        ("sku-10442", "sku-20917", 1, "sku-20917-live", false),
+        ("kestrel-1.0", "kestrel-1.1", 1, "", true),
+        ("kestrel-10442", "kestrel-10467", 1, "kestrel-live", true),
+    ] {
+        let studio = Studio::with_names(&[(old, &game), (new, &other)], patches, None);
+        let mut player = Player::with(&studio, 0);
+        player.disk.set_record(&old_record(&studio, 0, |head| head.1 = None)).unwrap();
+        player.request.branch = branch.parse().ok();
+        let outcome = player.try_get(&studio, 1);
+        assert_eq!(&player.tree(), if is_version { &other } else { &game }, "{new}: {outcome:?}");
+    }
+}
+
+#[test]
 fn a_sparse_save_is_not_taken_for_a_file_that_was_half_punched() {
     let world = |seed| [noise(seed, MIB), vec![0; MIB]].concat();
     let game = Tree::of(&[("game", 90_000)]);

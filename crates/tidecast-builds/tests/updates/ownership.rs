@@ -149,6 +149,68 @@ fn another_game_is_refused_unless_it_is_to_replace_the_installed_one() {
     }
 }
 
+/// Two builds that have one layout, and whose engine is so many of their 20 parts.
+fn with_one_engine(parts: usize) -> [Tree; 2] {
+    let engine = Tree::default().file("engine", noise(0, parts * 10_000));
+    [1, 2].map(|seed| engine.clone().file("main.pak", noise(seed, (20 - parts) * 10_000)))
+}
+
+#[test]
+fn one_layout_makes_no_versions_of_builds_whose_names_do_not_say_so() {
+    for (old, new, engine, is_version) in [
+        ("sku-10442", "sku-20917", 4, false),
+        ("sku-10442", "sku-10443", 4, false),
+        ("app-440", "app-570", 4, false),
+        ("acme-kestrel", "acme-hawk", 4, false),
+        ("acme-kestrel-41", "acme-hawk-42", 16, false),
+        ("kestrel-1.0", "hawk-1.0", 16, false),
+        ("kestrel-41", "kestrel-42", 1, true),
+        ("kestrel-2027-01-09", "kestrel-2027-02-01", 1, true),
+        ("kestrel-1.0", "kestrel-2.0-rc1", 1, true),
+        ("kestrel-10442", "kestrel-10467", 16, true),
+    ] {
+        let [first, second] = &with_one_engine(engine);
+        let is_linked = old[..4] == new[..4] && !old.starts_with("acme");
+        let studio = Studio::with_names(&[(old, first), (new, second)], is_linked.into(), None);
+        for (from, to) in [(0, 1), (1, 0)] {
+            let mut player = Player::with(&studio, from);
+            let outcome = player.try_get(&studio, to);
+            assert_eq!(player.tree(), studio.trees[if is_version { to } else { from }], "{new}");
+            assert!(is_version || matches!(outcome, Err(Error::AnotherGame(_))), "{outcome:?}");
+        }
+    }
+}
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "the game was replaced")]
+fn a_game_that_is_mostly_the_same_engine_is_refused_though_no_name_has_a_version() {
+    let [first, second] = &with_one_engine(16);
+    let studio = Studio::with_names(&[("sku-10442", first), ("sku-20917", second)], 1, None);
+    assert!(Player::with(&studio, 0).try_get(&studio, 1).is_err(), "the game was replaced");
+}
+
+#[test]
+fn the_branches_of_two_products_tell_them_apart_though_they_are_mostly_one_engine() {
+    let [first, second] = &with_one_engine(16);
+    let studio = Studio::with_names(&[("sku-10442", first), ("sku-20917", second)], 1, None);
+    let mut player = <Player>::default();
+    player.request.branch = "sku-10442-live".parse().ok();
+    player.get_exactly(&studio, 0);
+    player.request.branch = None;
+    assert!(matches!(player.try_get(&studio, 1), Err(Error::AnotherGame(_))));
+}
+
+#[test]
+fn a_folder_remembers_its_branch_and_its_versions_when_a_build_is_asked_for_by_name() {
+    let (studio, mut player) = branch_that_shares_nothing();
+    let branch = player.request.branch.clone();
+    for (wanted, is_by_name) in [(0, false), (0, true), (1, false), (0, true), (1, true)] {
+        player.request.branch = branch.clone().filter(|_| !is_by_name);
+        player.get_exactly(&studio, wanted);
+    }
+}
+
 #[test]
 fn builds_that_the_studio_has_declared_versions_replace_each_other_though_they_share_nothing() {
     let trees = ["demo", "data/main.pak", "remake"].map(|path| Tree::of(&[(path, 90_000)]));

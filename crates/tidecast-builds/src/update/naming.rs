@@ -1,0 +1,105 @@
+//! Reads a build's name as the manual tells studios to write it: a product, a version, and perhaps a variant.
+
+/// A name that has a version.
+pub struct Versioned<'a> {
+    /// The words before the version.
+    pub product: Vec<&'a str>,
+    /// The words after it, unless the version is of a form that could be something else.
+    pub variant: Option<Vec<&'a str>>,
+}
+
+/// A longer bare number may be a product's code, as in `app-440` and `sku-10442`.
+const DIGITS_IN_A_COUNT: usize = 2;
+const DIGITS_IN_A_COMMIT: usize = 6;
+
+impl<'a> Versioned<'a> {
+    /// The clearest form wins, so the product of `kestrel-2-1.0` is `kestrel-2`.
+    pub fn of(name: &'a str) -> Option<Self> {
+        let words = words(name);
+        let product = |at: usize, letters: &'a str| {
+            let letters = Some(letters).filter(|it| !["", "v"].contains(it));
+            Vec::from_iter(words[..at].iter().copied().chain(letters))
+        };
+        if let Some(at) = words.iter().position(|word| is_version(word)) {
+            let variant = Some(words[at + 1..].to_vec());
+            return Some(Self { product: product(at, split(words[at]).0), variant });
+        }
+        let bare = ((0..words.len()).find(|at| is_date(&words[*at..].concat())))
+            .or_else(|| words.iter().rposition(|word| is_commit(word)))
+            .or_else(|| words.iter().rposition(|word| is_count(word)));
+        let product = bare.map(|at| product(at, "")).or_else(|| {
+            let at = words.iter().rposition(|word| is_count(split(word).1))?;
+            Some(product(at, split(words[at]).0))
+        })?;
+        Some(Self { product, variant: None })
+    }
+}
+
+pub fn words(name: &str) -> Vec<&str> {
+    name.split(['-', '_', '/', ' ']).collect()
+}
+
+/// Before and from the first digit.
+pub fn split(word: &str) -> (&str, &str) {
+    word.split_at(word.find(|it: char| it.is_ascii_digit()).unwrap_or(word.len()))
+}
+
+/// Such as `1.0`, `2.1b`, `v2` and `kestrel1.0`.
+fn is_version(word: &str) -> bool {
+    let (letters, number) = split(word);
+    match number.split_once('.') {
+        Some((major, rest)) => is_number(major) && rest.starts_with(|it: char| it.is_ascii_digit()),
+        None => letters == "v" && is_number(number),
+    }
+}
+
+/// Whether it starts like `20270109`.
+fn is_date(text: &str) -> bool {
+    let date = text.get(..8).filter(|it| is_number(it)).and_then(|it| it.parse::<u32>().ok());
+    date.is_some_and(|it| {
+        matches!((it / 10_000, it / 100 % 100, it % 100), (2000..2100, 1..=12, 1..=31))
+    })
+}
+
+fn is_commit(word: &str) -> bool {
+    let is_hex = word.bytes().all(|it| matches!(it, b'0'..=b'9' | b'a'..=b'f'));
+    // Letters and then a number, as in `ab10442`, are more often a product's code.
+    let (_, rest) = split(word);
+    word.len() >= DIGITS_IN_A_COMMIT && is_hex && !rest.is_empty() && !is_number(rest)
+}
+
+fn is_count(word: &str) -> bool {
+    word.len() <= DIGITS_IN_A_COUNT && is_number(word)
+}
+
+fn is_number(word: &str) -> bool {
+    !word.is_empty() && word.bytes().all(|it| it.is_ascii_digit())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_name_gives_its_product_only_if_it_has_a_version() {
+        let product = |name| Versioned::of(name).map(|it| it.product.join("-"));
+        for version in
+            ["1.0", "2.1b-rc1", "v2", "41", "41-win64", "3fa9c1", "2027-01-09", "20270109"]
+        {
+            let name = format!("kestrel-{version}");
+            assert_eq!(Versioned::of(&name).unwrap().product, ["kestrel"], "{name}");
+        }
+        for (name, expected) in [
+            ("kestrel1.0", Some("kestrel")),
+            ("kestrel-r2", Some("kestrel-r")),
+            ("kestrel-2-1.0", Some("kestrel-2")),
+            ("sku-10442-7", Some("sku-10442")),
+            ("sku-10442", None),
+            ("sku-ab10442", None),
+            ("app-440", None),
+            ("acme-facade", None),
+        ] {
+            assert_eq!(product(name).as_deref(), expected, "{name}");
+        }
+    }
+}
