@@ -11,7 +11,7 @@ Naming the identity in edges' answers would have made every handshake longer.
 
 **Cost.** A revoked console whose token has expired makes one more handshake. At an edge of 0.5 it goes on waiting for a token, and is told of each one that is refused.
 
-**What is left.** An edge can't say whose a damaged token is, or one whose key was removed. A stranger's revoked token still cuts that wait of 30 s short.
+**What is left.** An edge can't say whose a damaged token is, or one whose key was removed. A stranger's revoked token cut that wait of 30 s short until [bug 1091](bug-1091-revoked-token-cut-a-wait-short.md).
 
 **Tests.** `another_identitys_revoked_token_does_not_end_the_wait_of_a_download_or_its_next_part`, `a_revoked_console_is_told_so_though_its_token_has_expired_or_is_for_other_titles` and `strangers-revoked-token-ends-a-download.py`, which failed in CI before.
 `no_earlier_refusal_hides_that_a_fresh_token_is_revoked` now expects that handshake, and the same end.

@@ -13,7 +13,7 @@ use crate::demand::ClientName;
 /// The clients that are remembered, and the separate ranges of each.
 const MAX_CLIENTS: usize = 16;
 const MAX_RANGES: usize = 256;
-/// How long a twin has to make that request, once the other has finished.
+/// How long any request counts as that one, once the other has finished. Later it must go on from those bytes.
 const TWIN_RETURNS: Duration = Duration::from_secs(15);
 
 #[derive(Default)]
@@ -21,6 +21,8 @@ pub(crate) struct Readers {
     responses: usize,
     /// The latest is last.
     unfinished: Vec<Reader>,
+    /// Those that made no request in time, and have no grace.
+    resting: Vec<Reader>,
 }
 
 struct Reader {
@@ -34,9 +36,25 @@ struct Reader {
 impl Readers {
     pub fn is_any_under_way(&mut self, now: Time) -> bool {
         if self.responses == 0 {
-            self.unfinished.retain(|it| it.until.is_none_or(|until| now < until));
+            let is_over = |it: &mut Reader| it.until.is_some_and(|until| now >= until);
+            self.resting.extend(self.unfinished.extract_if(.., is_over));
+            self.resting.drain(..self.resting.len().saturating_sub(MAX_CLIENTS));
         }
         self.responses > 0 || !self.unfinished.is_empty()
+    }
+
+    /// A request from where a resting client left off shows that it was a twin. Returns whether this is one.
+    pub fn resume(&mut self, now: Time, client: &ClientName, offset: u64) -> bool {
+        // It may have been sent more than it took in. A new copy starts at 0.
+        let goes_on = |sent: &Range<u64>| offset > 0 && (sent.start..=sent.end).contains(&offset);
+        let is_twin = |it: &mut Reader| it.name == *client && it.sent.iter().any(goes_on);
+        let Some(mut twin) = self.resting.extract_if(.., is_twin).next() else { return false };
+        twin.until = Some(now + TWIN_RETURNS);
+        match self.unfinished.iter_mut().find(|it| it.name == *client) {
+            Some(other) => other.sent.extend(twin.sent),
+            None => self.unfinished.push(twin),
+        }
+        true
     }
 
     pub fn begin(&mut self) {
@@ -99,6 +117,26 @@ mod tests {
         let after = [1, 2, 3, 4, 5].map(|count| is_under_way(&pieces[..count], 3600));
         assert_eq!(after, [true, true, true, true, false]);
         assert!(!is_under_way(&[(1, 0..100)], 0));
+    }
+
+    #[test]
+    fn a_twin_that_has_paused_gets_its_grace_back_only_by_going_on() {
+        let (twin, stranger) = (([10, 0, 0, 1].into(), None), ([10, 0, 0, 2].into(), None));
+        let (mut readers, later) = (Readers::default(), Time(Duration::from_secs(3600)));
+        for piece in [0..30, 0..100] {
+            readers.begin();
+            readers.end(Time::default(), &twin, vec![piece], 100);
+        }
+        assert!(!readers.is_any_under_way(later));
+        for (client, offset, is_back) in
+            [(&twin, 0, false), (&twin, 31, false), (&stranger, 30, false), (&twin, 25, true)]
+        {
+            readers.resume(later, client, offset);
+            assert_eq!(readers.is_any_under_way(later), is_back, "{offset}");
+        }
+        readers.begin();
+        readers.end(later, &twin, Vec::from_iter(Some(30..100)), 100);
+        assert!(!readers.is_any_under_way(later) && !readers.resume(later, &twin, 30));
     }
 
     #[test]

@@ -47,12 +47,7 @@ pub(crate) fn select(
     let is_same = |condition: IfRange| !condition.is_modified(Some(etag), None);
     let applies = method == Method::GET
         && (!headers.contains_key(IF_RANGE) || headers.typed_get().is_some_and(is_same));
-    let set = headers.get(RANGE).filter(|_| applies).and_then(|value| {
-        let (unit, set) = value.to_str().ok()?.split_once('=')?;
-        unit.eq_ignore_ascii_case("bytes").then_some(set)
-    });
-    let Some(set) = set else { return Ok(Selection::Whole) };
-    let specs = set.split(',').map(str::trim).filter(|spec| !spec.is_empty());
+    let Some(specs) = specs(headers).filter(|_| applies) else { return Ok(Selection::Whole) };
     let ranges: Option<Vec<_>> = specs.map(|spec| range(spec, length)).collect();
     let mut ranges = ranges.unwrap_or_default();
     ranges.retain(|range| !range.is_empty());
@@ -66,6 +61,17 @@ pub(crate) fn select(
         1..=MAX_RANGES => Ok(Selection::Ranges(ranges)),
         _ => Err(Problem::Range { length }),
     }
+}
+
+/// Where its first range starts, before the title's length is known.
+pub(crate) fn first_offset(headers: &HeaderMap) -> Option<u64> {
+    Some(range(specs(headers)?.next()?, u64::MAX)?.start)
+}
+
+fn specs(headers: &HeaderMap) -> Option<impl Iterator<Item = &str>> {
+    let (unit, set) = headers.get(RANGE)?.to_str().ok()?.split_once('=')?;
+    let specs = set.split(',').map(str::trim).filter(|spec| !spec.is_empty());
+    unit.eq_ignore_ascii_case("bytes").then_some(specs)
 }
 
 /// Whether the request has an urgent `Priority` (RFC 9218, section 4.1).

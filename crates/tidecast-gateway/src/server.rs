@@ -184,9 +184,16 @@ impl Gateway {
         let asked = Instant::now();
         let credentials = self.token_source.credentials(&self.names, &name, &head.headers).await;
         let credentials = Arc::new(credentials);
+        let client = (ends.client.ip(), head.headers.get(hyper::header::USER_AGENT).cloned());
+        if let Some(offset) = selection::first_offset(&head.headers) {
+            let now = tidecast_net::now();
+            self.names.change_tokens(|all| {
+                let accesses = credentials.accesses.iter().cloned();
+                Vec::from_iter(accesses.filter(|it| all.of(now, it).resume(now, &client, offset)))
+            });
+        }
         let layout = self.names.resolve(&credentials).await?;
         let deadline = asked + FIRST_BYTE;
-        let client = (ends.client.ip(), head.headers.get(hyper::header::USER_AGENT).cloned());
         let request = (credentials.clone(), ends, client, asked);
         if Index::may_be(layout.length()) {
             let lease = self.lease((credentials.in_use(), layout), deadline, true).await?;

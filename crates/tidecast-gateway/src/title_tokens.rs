@@ -145,7 +145,7 @@ impl TitleTokens {
         let named = self.named.extract_if(.., |(title, _)| title == name).next();
         let held = self.of(now, &Access::of_gateway(name));
         held.filed = filed;
-        let is_change = held.renew(now, &token);
+        let is_change = held.renew(now, &token, false);
         named.inspect(|(_, token)| held.tokens.fall_back_on(token));
         is_change
     }
@@ -155,20 +155,21 @@ impl TitleTokens {
         let held = self.by_access.get_mut(access).filter(|it| it.filed.as_ref() != Some(&filed));
         held.is_some_and(|held| {
             held.filed = Some(filed.clone());
-            held.renew(now, &filed)
+            held.renew(now, &filed, false)
         })
     }
 
     /// Gives every title a new default, behind its file's token, and returns the gateway's accesses.
     pub fn renew_default(&mut self, now: Time, token: String) -> Vec<Access> {
-        self.defaults.renew(&token);
+        let titles = titles_named(&token);
+        add(&self.defaults, &token, !titles.is_empty());
         self.default = token;
         self.keep_default_for_its_titles();
         let own = self.by_access.iter_mut().filter(|(access, _)| access.holder == Holder::Gateway);
         let renew = |(access, held): (&Access, &mut Held)| {
-            held.renew(now, &self.default);
+            held.renew(now, &self.default, !titles.is_empty() && !titles.contains(&access.name));
             if let Some(filed) = held.filed.clone() {
-                held.renew(now, &filed);
+                held.renew(now, &filed, false);
             }
             access.clone()
         };
@@ -210,6 +211,13 @@ impl Held {
         may
     }
 
+    /// A client asks for the bytes from `offset`. Returns whether that has brought its grace back.
+    pub fn resume(&mut self, now: Time, client: &ClientName, offset: u64) -> bool {
+        let is_back = self.readers.resume(now, client, offset);
+        self.review_grace(now);
+        is_back
+    }
+
     pub fn end_response(
         &mut self,
         now: Time,
@@ -225,14 +233,19 @@ impl Held {
         self.tokens.set_under_way(self.readers.is_any_under_way(now));
     }
 
-    fn renew(&mut self, now: Time, token: &str) -> bool {
+    fn renew(&mut self, now: Time, token: &str, is_for_others: bool) -> bool {
         let is_new = std::mem::replace(&mut self.newest, token_mark(token)) != self.newest;
         if is_new {
-            self.tokens.renew(token);
+            add(&self.tokens, token, is_for_others);
             self.changed = now;
         }
         is_new
     }
+}
+
+/// A token's claims only choose which others it may push out. Edges judge it all the same.
+fn add(tokens: &Tokens, token: &str, is_for_others: bool) {
+    if is_for_others { tokens.renew_for_others(token) } else { tokens.renew(token) }
 }
 
 #[cfg(test)]

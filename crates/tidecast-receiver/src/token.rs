@@ -59,6 +59,8 @@ pub(crate) struct Token {
     awaited: Option<(Refusal, Time)>,
     /// Whether it goes on waiting after that.
     outwaits: bool,
+    /// Until when it waits though new tokens are refused as revoked, since they may be another identity's.
+    doubts_until: Option<Time>,
     /// The last token that no edge had judged, from when its guess counts, and that expiry.
     guess: Option<(u64, Time, Option<Time>)>,
     /// The last tokens that the application was warned of, and when.
@@ -107,7 +109,7 @@ impl Token {
     pub fn accept(&mut self, now: Time, mark: u64, left: Duration) {
         self.tokens.judge(mark, Verdict::Accepted { expires: now + left.min(LONGEST_LIFE) });
         self.pending.take_if(|pending| *pending == mark);
-        (self.in_use, self.cause) = (mark, None);
+        (self.in_use, self.cause, self.doubts_until) = (mark, None, None);
         if !std::mem::take(&mut self.tried).is_empty() {
             self.put_off_retry(now);
         }
@@ -137,6 +139,7 @@ impl Token {
         if self.pending.is_some() {
             return Some(Duration::ZERO);
         }
+        let doubt = (reason == Revoked && has_begun).then(|| self.doubt_revocation(now)).flatten();
         self.note_cause(reason, has_begun || self.is_patient);
         self.tokens.judge(self.in_use, Verdict::Refused(reason));
         self.tried.insert(self.in_use);
@@ -149,12 +152,27 @@ impl Token {
             (reason != TokenNotYetValid).then_some(Duration::ZERO)
         } else if self.last_to_try().is_some_and(|last| last.mark != self.in_use) {
             Some(Duration::ZERO)
+        } else if let Some(until) = doubt {
+            (self.awaited, self.outwaits) = (Some((reason, until)), false);
+            Some(until - now)
         } else {
             let may_pass = reason != Revoked && (has_begun || refused_as(TokenExpired).is_some());
             self.awaited = may_pass.then_some((reason, now + RENEWAL_WAIT));
             self.outwaits = (has_begun || self.is_patient) && reason == TokenExpired;
             may_pass.then_some(RENEWAL_WAIT)
         }
+    }
+
+    /// No edge can say whose a bad token is. After one, a revoked token that was never accepted may be a
+    /// stranger's, so the download waits once more. Returns until when.
+    fn doubt_revocation(&mut self, now: Time) -> Option<Time> {
+        self.tokens.newest(|it| it.mark == self.in_use && it.verdict == Verdict::Untried)?;
+        let is_bad =
+            |it: &Held| Some(it.mark) == self.cause && it.refusal() == Some(Refusal::BadToken);
+        if self.tokens.newest(is_bad).is_some() {
+            self.doubts_until.get_or_insert(now + RENEWAL_WAIT);
+        }
+        self.doubts_until.filter(|until| now < *until)
     }
 
     /// The token in use is the cause if it was accepted, or is the first to be refused. An expiry also

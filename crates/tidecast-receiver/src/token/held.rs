@@ -35,6 +35,8 @@ pub(super) struct Held {
     pub mark: u64,
     pub verdict: Verdict,
     platform: Option<Name>,
+    /// Whether its application expects it to be good only for other titles.
+    is_for_others: bool,
 }
 
 /// The last word of any edge on a token.
@@ -94,6 +96,15 @@ impl Tokens {
 
     /// Adds a token, to be tried before the others. The newest one again changes nothing.
     pub fn renew(&self, text: &str) {
+        self.add(text, false);
+    }
+
+    /// The same for a token that seems to be for other titles. No run of those pushes out any other.
+    pub fn renew_for_others(&self, text: &str) {
+        self.add(text, true);
+    }
+
+    fn add(&self, text: &str, is_for_others: bool) {
         // One that was read from a file may still have the file's line end and byte order mark.
         let text = text.trim_start_matches('\u{feff}').trim();
         // One that is too long for a message goes empty, so that the edge refuses the token and not the console.
@@ -108,6 +119,7 @@ impl Tokens {
             mark,
             verdict: Verdict::Untried,
             platform: None,
+            is_for_others,
         });
         all.push(new);
         while let Some(oldest) = all
@@ -175,7 +187,7 @@ impl Held {
     /// Only its own kind pushes a token out. So no run of a login service's error texts costs an untried
     /// token, and no run of untried tokens costs the accepted one, or one that is only early.
     fn kind(&self) -> impl PartialEq + use<> {
-        (discriminant(&self.verdict), self.is_jwt(), self.may_become_good())
+        (discriminant(&self.verdict), self.is_jwt(), self.may_become_good(), self.is_for_others)
     }
 
     fn is_jwt(&self) -> bool {

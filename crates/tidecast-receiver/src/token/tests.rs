@@ -100,7 +100,8 @@ fn no_earlier_refusal_hides_that_a_fresh_token_is_revoked() {
             assert_eq!(refuse(&mut token, earlier).1, Some(RENEWAL_WAIT));
             token.tokens.renew("a.fresh.one");
             if earlier == BadToken {
-                assert_eq!(refuse(&mut token, Revoked), ("a.fresh.one".into(), None));
+                assert_eq!(refuse(&mut token, Revoked), ("a.fresh.one".into(), Some(RENEWAL_WAIT)));
+                assert_eq!(token.given_up(at(30)), Some(Revoked));
             } else {
                 assert_eq!(refuse(&mut token, Revoked), ("a.fresh.one".into(), AT_ONCE));
                 assert_eq!(refuse(&mut token, Revoked), ("first".into(), None));
@@ -126,6 +127,29 @@ fn another_identitys_revoked_token_does_not_end_the_wait_of_a_download_or_its_ne
         );
         assert_eq!(token.given_up(at(3600)), None);
     }
+}
+
+#[test]
+fn revoked_tokens_neither_cut_short_nor_keep_prolonging_the_wait_after_a_bad_one() {
+    let waiting = || {
+        let mut token = renewed(&["of.removed.key"]);
+        accept(&mut token, 0, 3600);
+        refuse(&mut token, BadToken);
+        for second in [1, 20] {
+            token.tokens.renew(&format!("of.thief.{second}"));
+            assert!(token.run(at(second), false, &mut Outbox::default()));
+            token.for_hello(at(second));
+            let left = Duration::from_secs(31 - second);
+            assert_eq!(token.refused(at(second), Revoked, true), Some(left));
+        }
+        token
+    };
+    assert_eq!([30, 31].map(|second| waiting().given_up(at(second))), [None, Some(Revoked)]);
+    let mut token = waiting();
+    token.tokens.renew("its.own.one");
+    assert!(token.run(at(29), false, &mut Outbox::default()));
+    assert_eq!(accept(&mut token, 29, 3600), "its.own.one");
+    assert_eq!(refuse(&mut token, Revoked), ("its.own.one".into(), None));
 }
 
 #[test]

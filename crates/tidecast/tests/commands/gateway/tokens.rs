@@ -1,6 +1,7 @@
 //! Which token a gateway shows for which title.
 
 use std::fs;
+use std::time::{Duration, Instant};
 
 use serde_json::json;
 
@@ -131,6 +132,41 @@ fn a_head_earns_no_grace_though_its_title_is_fetched_to_see_whether_it_is_a_buil
     let status = || gateway.request("small", &["--head", "-H", &short]).status;
     assert_eq!(status(), 200);
     wait_for("the expiry", || status() == 403);
+}
+
+#[test]
+fn a_client_that_pauses_keeps_its_grace_though_its_twin_has_finished() {
+    let (work, _up) = Workdir::with_fleet();
+    work.publish("game", 100_000);
+    let short = bearer_of_platform(&work, "red", 25);
+    let gateway = Gateway::start(&work, "");
+    let get = |range| gateway.request("game", &["-r", range, "-H", &short]).status;
+    assert_eq!([get("0-999"), get("0-")], [206, 206]);
+    wait_for("the expiry", || gateway.request("game", &["--head", "-H", &short]).status == 403);
+    assert_eq!([get("0-"), get("1000-")], [403, 206]);
+}
+
+#[test]
+fn an_idle_titles_renewal_outlasts_any_number_of_tokens_for_other_titles() {
+    let (work, _up) = Workdir::with_fleet();
+    work.publish("game", 1000);
+    issue_token(&work, "first --title game");
+    let gateway = Gateway::start(&work, "");
+    gateway.fetch("game");
+    let others = (0..10).map(|number| format!("second --title other-{number}"));
+    for (count, arguments) in ["second".into()].into_iter().chain(others).enumerate() {
+        issue_token(&work, &arguments);
+        wait_for("a renewal", || gateway.process.printed().matches("been renewed").count() > count);
+    }
+    work.run("revoke --fleet fleet first");
+    // Its last answer lasts for 10 s.
+    let began = Instant::now();
+    wait_for("a new answer", || {
+        let is_new = began.elapsed() > Duration::from_secs(11);
+        let status = gateway.status("game");
+        assert_ne!(status, 403, "the renewal is lost");
+        is_new && status == 200
+    });
 }
 
 #[test]
