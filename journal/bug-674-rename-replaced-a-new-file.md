@@ -10,7 +10,7 @@
 
 A kill between the two calls leaves a staged name on a file that may then become a save. So a staged file that has another name is dropped, and never written.
 
-**What failed.** A link straight from the old name to `NAME.yours-1` was rejected, since the unlink could delete a save that had just been renamed into place. A disk that has no hard links either still has the window. To make the name first with `O_EXCL` would not close it, as a game that then opens that name writes to a file that is about to be replaced. That stays a known issue.
+**What failed.** A link straight from the old name to `NAME.yours-1` was rejected, since the unlink could delete a save that had just been renamed into place. A disk that has no hard links either still has the window. To make the name first with `O_EXCL` would not close it, as a game that then opens that name writes to a file that is about to be replaced. [Bug 1094](bug-1094-rename-replaced-a-save-on-exfat.md) mends most of that.
 
 **Cost.** One more rename for each file that is kept. On those disks, a link and an unlink for each file. If a backup hard-links the folder during an update, the staged files may have to be fetched again.
 

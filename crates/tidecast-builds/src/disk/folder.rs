@@ -19,7 +19,7 @@ use super::moves::move_if_free;
 use super::operations::{Change, Disk, FileStat, Proven, Room, Stat, Traces, User};
 use super::parents::Parents;
 use super::records::{self, if_present, replace};
-use super::{extents, users};
+use super::{copies, extents, users};
 use crate::error::{Error, Result, cant};
 use crate::manifest::{WORK, parent};
 
@@ -74,6 +74,7 @@ impl Folder {
             TryLockError::WouldBlock => Error::Busy,
             TryLockError::Error(cause) => cant("lock", path.display())(cause),
         })?;
+        copies::undo_unfinished(folder.parents.top()).map_err(cant("tidy", path.display()))?;
         Ok(Self { _lock: Some(lock), ..folder })
     }
 
@@ -164,9 +165,10 @@ impl Folder {
                 let (to_dir, to_name) = self.parents.of(to)?;
                 match change {
                     Change::MoveTo(_) => move_if_free(
+                        self.parents.top(),
+                        [path, to],
                         (&dir, name),
                         (&to_dir, to_name),
-                        Path::new(path).starts_with(WORK),
                     ),
                     _ => dir.rename(name, &to_dir, to_name),
                 }

@@ -1,5 +1,6 @@
 //! A player's or a studio's folder, behind a trait.
 
+mod copies;
 mod extents;
 mod folder;
 mod moves;

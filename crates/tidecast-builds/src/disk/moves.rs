@@ -1,25 +1,29 @@
 //! Moves a file into or out of the work folder, and replaces nothing.
 
 use std::io::{self, ErrorKind};
+use std::path::Path;
 
 use cap_std::fs::Dir;
 use rustix::fs::{AtFlags, RenameFlags, linkat, renameat_with};
 use rustix::io::Errno;
 
+use super::copies::move_by_copy;
 use super::records::if_present;
+use crate::manifest::WORK;
 
-type Place<'a> = (&'a Dir, &'a str);
+pub type Place<'a> = (&'a Dir, &'a str);
 
-/// `leaves_work` says that the old name is the update's own. Otherwise the new one must be.
-pub fn move_if_free(from: Place, to: Place, leaves_work: bool) -> io::Result<()> {
+/// `paths` lead from `top` to the two places, of which one must be in the work folder.
+pub fn move_if_free(top: &Dir, paths: [&str; 2], from: Place, to: Place) -> io::Result<()> {
     match renameat_with(from.0, from.1, to.0, to.1, RenameFlags::NOREPLACE) {
         // NFS and much of FUSE lack that flag.
         Err(Errno::INVAL | Errno::NOSYS | Errno::OPNOTSUPP) => {
             let rename = || from.0.rename(from.1, to.0, to.1);
-            match leaves_work {
-                true => move_by_link(from, to, || link(from, to), rename),
+            let copy = || move_by_copy(top, paths, (from, to));
+            match Path::new(paths[1]).starts_with(WORK) {
+                false => move_by_link(from, to, || link(from, to), copy, rename),
                 // To unlink a name in the game could delete a save that has just taken it.
-                false => look_and_rename(to, rename),
+                true => look_and_rename(to, rename),
             }
         }
         Err(Errno::XDEV) => {
@@ -39,13 +43,17 @@ fn move_by_link(
     from: Place,
     to: Place,
     link: impl FnOnce() -> Result<(), Errno>,
+    copy: impl FnOnce() -> io::Result<bool>,
     rename: impl FnOnce() -> io::Result<()>,
 ) -> io::Result<()> {
     match link() {
         Ok(()) => from.0.remove_file(from.1),
         Err(Errno::EXIST) => Err(Errno::EXIST.into()),
         // Disks that have no hard links say so in many ways.
-        Err(_) => look_and_rename(to, rename),
+        Err(_) => match copy()? {
+            true => Ok(()),
+            false => look_and_rename(to, rename),
+        },
     }
 }
 
@@ -57,31 +65,63 @@ fn look_and_rename(to: Place, rename: impl FnOnce() -> io::Result<()>) -> io::Re
 mod tests {
     use super::*;
 
-    /// The player saves just before whichever call would give the build's file its name.
-    fn save_at_the_last_instant(has_links: bool) {
+    const PATHS: [&str; 2] = [".tidecast/staged", "slot"];
+
+    fn with_staged(length: u64) -> (tempfile::TempDir, Dir) {
         let folder = tempfile::tempdir().unwrap();
-        let dir = &Dir::open_ambient_dir(&folder, cap_std::ambient_authority()).unwrap();
-        let (from, to) = ((dir, "staged"), (dir, "slot"));
-        dir.write("staged", "empty").unwrap();
+        let dir = Dir::open_ambient_dir(&folder, cap_std::ambient_authority()).unwrap();
+        dir.create_dir(WORK).unwrap();
+        dir.create(PATHS[0]).unwrap().set_len(length).unwrap();
+        (folder, dir)
+    }
+
+    /// The player saves just before whichever call would give the build's file its name.
+    fn save_at_the_last_instant(has_links: bool, length: u64) {
+        let (_folder, dir) = &with_staged(length);
+        let (from, to) = ((dir, PATHS[0]), (dir, PATHS[1]));
         let save = || dir.write("slot", "level 57").unwrap();
         let link = || has_links.then(save).ok_or(Errno::PERM).and_then(|()| link(from, to));
-        let outcome = move_by_link(from, to, link, || {
+        let copy = || {
             save();
-            dir.rename("staged", dir, "slot")
+            let is_moved = move_by_copy(dir, PATHS, (from, to))?;
+            // It has named nothing, so the save is still to come.
+            (!is_moved).then(|| dir.remove_file("slot").unwrap());
+            Ok(is_moved)
+        };
+        let outcome = move_by_link(from, to, link, copy, || {
+            save();
+            dir.rename(from.1, dir, to.1)
         });
-        assert_eq!(dir.read_to_string("slot").unwrap(), "level 57", "the save is lost");
+        assert!(dir.read("slot").unwrap() == b"level 57", "the save is lost");
         assert_eq!(outcome.unwrap_err().kind(), ErrorKind::AlreadyExists);
     }
 
     #[test]
     fn a_save_at_the_last_instant_survives_a_disk_whose_renames_always_replace() {
-        save_at_the_last_instant(true);
+        save_at_the_last_instant(true, 5);
+    }
+
+    #[test]
+    fn a_save_at_the_last_instant_survives_a_disk_that_has_no_hard_links_either() {
+        save_at_the_last_instant(false, 5);
     }
 
     /// A known issue.
     #[test]
     #[should_panic(expected = "the save is lost")]
-    fn a_save_at_the_last_instant_survives_a_disk_that_has_no_hard_links_either() {
-        save_at_the_last_instant(false);
+    fn a_save_under_the_name_of_a_long_file_survives_such_a_disk_too() {
+        save_at_the_last_instant(false, 65 << 20);
+    }
+
+    #[test]
+    fn a_file_is_moved_by_a_copy_unless_it_is_open() {
+        let (_folder, dir) = &with_staged(5);
+        let copy = || move_by_copy(dir, PATHS, ((dir, PATHS[0]), (dir, PATHS[1]))).unwrap();
+        let open = dir.open(PATHS[0]).unwrap();
+        assert!(!copy() && !dir.exists("slot"));
+        drop(open);
+        assert!(copy());
+        assert_eq!(dir.read("slot").unwrap(), [0; 5]);
+        assert_eq!(dir.read_dir(WORK).unwrap().count(), 0);
     }
 }
