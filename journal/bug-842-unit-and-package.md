@@ -10,4 +10,4 @@
 
 **Cost.** The sandbox no longer keeps an edge from other folders below `/srv` that its user may write to.
 
-**Test.** The tester's two scripts, of which one runs systemd and NFS in an emulated machine. CI runs neither.
+**Test.** The tester's two scripts, of which one runs systemd and NFS in an emulated machine. CI runs neither. It has `a_system_with_no_certificates_is_named_as_the_reason_that_a_bucket_fails`, and `packaging/tests/installed` checks the package's dependency and that the unit names no path on the mount.

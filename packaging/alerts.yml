@@ -25,6 +25,21 @@ groups:
           action: >-
             Run `tidecast status` to see which edge and why. Restart no more than one edge at a time.
             If the archive is lost, run `tidecast seed-archive`.
+      - alert: TidecastChangesLost
+        # Only a witness can tell: either the fleet's folder, whose commands tell the edges, or Prometheus itself.
+        expr: >-
+          max by (job) (tidecast_lost_changes) == 1
+          or max by (job) (
+            max by (job, history) (tidecast_confirmed_changes)
+            < max by (job, history) (max_over_time(tidecast_confirmed_changes[7d]))
+          )
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: '{{ $labels.job }} has lost changes, so it may serve consoles and titles that were banned.'
+          action: >-
+            Run `tidecast status` with the newest copy of the fleet's folder, and then `tidecast seed-archive` as
+            docs/operators/backup.md says.
       - alert: TidecastNoEdgeToSpare
         # Some edges are out, and the rest are a majority that one more failure would end.
         expr: >-

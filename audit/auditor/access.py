@@ -106,7 +106,8 @@ def bans_on(download: Download | Request, calls: list[Call]) -> list[Ban]:
     for call in calls:
         if call.verb == "revoke" and call.console == download.console:
             ban = Ban("revoked", call.start)
-            if call.ok:
+            # A ban is in force whether or not it is confirmed.
+            if call.made:
                 ban.new, ban.old = call.end, call.end + EPOCH_S + SLACK_S
                 # The record does not show the commit, which came before this.
                 ban.stored = call.end + LOCKOUT_S
@@ -114,10 +115,10 @@ def bans_on(download: Download | Request, calls: list[Call]) -> list[Ban]:
             # One that failed may still take effect, by docs/internals/fleet.md.
             ban.lifted = min((it.start for it in undone), default=math.inf)
             # An edge that is cut off may not hear of it until its lease ends.
-            ban.gone = min((it.end + LOCKOUT_S for it in undone if it.ok and call.ok), default=math.inf)
+            ban.gone = min((it.end + LOCKOUT_S for it in undone if it.ok and call.made), default=math.inf)
             bans.append(ban)
         if call.verb == "token-key remove" and call.name == download.key:
-            due = call.end + LOCKOUT_S + SLACK_S if call.ok else math.inf
+            due = call.end + LOCKOUT_S + SLACK_S if call.made else math.inf
             bans.append(Ban("key removed", call.start, due, due, due))
     return bans
 
@@ -191,9 +192,9 @@ def check_access(downloads: list[Download], requests: list[Request], calls: list
     for request in requests:
         check_request(request, calls, findings)
     for call in calls:
-        if call.code not in (0, 1):
+        if call.crashed:
             findings.breach("hang-or-crash", str(call))
-        elif call.verb == "revoked admin" and call.ok:
+        elif call.verb == "revoked admin" and call.made:
             findings.breach("revoked-admin-obeyed", str(call))
         elif call.healed and not call.ok and call.verb != "revoked admin":
             findings.breach("not-recovered", str(call))

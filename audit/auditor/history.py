@@ -35,6 +35,15 @@ class Call:
     def ok(self) -> bool:
         return self.code == 0
 
+    @property
+    def made(self) -> bool:
+        """Whether the fleet took its change. Faults can keep that from being confirmed, which has an exit code."""
+        return self.ok or (self.code == 3 and self.said("not yet confirmed"))
+
+    @property
+    def crashed(self) -> bool:
+        return not self.made and self.code != 1
+
     def said(self, text: str) -> bool:
         """Whether the error that ended it has this text."""
         return not self.ok and text in self.stderr.strip().rpartition("\n")[2].lower()
@@ -68,7 +77,7 @@ class History:
                 check(call)
         self._statuses()
         for call in self.calls:
-            if call.code not in (0, 1):
+            if call.crashed:
                 self.findings.breach("hang-or-crash", str(call))
             elif call.healed and not call.ok and not call.said("revoked") and not self._is_kept_back(call):
                 self.findings.breach("not-recovered", str(call))

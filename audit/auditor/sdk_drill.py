@@ -261,8 +261,8 @@ class SdkDrill:
 
     def ask_every_edge(self) -> None:
         """Each edge, in one family or the other, is asked by a newcomer and by everyone who was ever banned."""
-        asks = [("", "")] + [("", call.console) for call in self.calls if call.verb == "revoke" and call.ok]
-        asks += [(call.name, "") for call in self.calls if call.verb == "token-key remove" and call.ok]
+        asks = [("", "")] + [("", call.console) for call in self.calls if call.verb == "revoke" and call.made]
+        asks += [(call.name, "") for call in self.calls if call.verb == "token-key remove" and call.made]
 
         def ask(edge: int) -> None:
             rng = random.Random(f"{self.seed}/{edge}")

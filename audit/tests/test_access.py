@@ -9,6 +9,7 @@ from auditor.access import Download, Request, check_access
 from auditor.c_library import Run
 from auditor.history import Call
 
+IN_FORCE = "error: it is in force, but not yet confirmed"
 CALLS = [
     Call("revoke", 10, 15, 0, console="thief"),
     Call("unrevoke", 50, 51, 0, console="thief"),
@@ -103,6 +104,10 @@ def test_a_wrong_response(planted: Request, check: str) -> None:
         (Call("revoked admin", 20, 21, 0), "revoked-admin-obeyed"),
         (Call("status", 20, 21, 1, healed=True), "not-recovered"),
         (Call("certificate renew", 20, 21, -11), "hang-or-crash"),
+        (Call("revoke", 20, 21, 3), "hang-or-crash"),
+        (Call("revoke", 20, 21, 3, stderr=IN_FORCE, healed=True), "not-recovered"),
+        (Call("revoked admin", 20, 21, 3, stderr=IN_FORCE), "revoked-admin-obeyed"),
+        (Call("revoke", 1, 2, 3, stderr=IN_FORCE, console="player"), "served-while-banned"),
     ],
 )
 def test_a_wrong_command(call: Call, check: str) -> None:

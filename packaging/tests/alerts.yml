@@ -172,6 +172,22 @@ tests:
         exp_samples:
           - { labels: '{alertname="TidecastArchiveFailing",job="tidecast"}', value: 1 }
 
+  - name: one fleet is rolled back and then seeded, a command finds a loss in another, and a third only restarts
+    interval: 1m
+    input_series:
+      - { series: 'tidecast_confirmed_changes{job="tidecast",instance="a",history="old"}', values: 9x4 stale _x94 8x19 stale }
+      - { series: 'tidecast_confirmed_changes{job="tidecast",instance="a",history="new"}', values: _x120 8x10 }
+      - { series: 'tidecast_lost_changes{job="tidecast-west",instance="w"}', values: 0x99 1x19 0x10 }
+      - { series: 'tidecast_confirmed_changes{job="tidecast-east",instance="e",history="its"}', values: 9x4 stale _x94 9x30 }
+      - { series: 'tidecast_confirmed_changes{job="tidecast-east",instance="f",history="its"}', values: 8x4 9x125 }
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 110m
+        exp_samples:
+          - { labels: '{alertname="TidecastChangesLost",job="tidecast"}', value: 1 }
+          - { labels: '{alertname="TidecastChangesLost",job="tidecast-west"}', value: 1 }
+      - { expr: *firing, eval_time: 130m, exp_samples: [] }
+
   - name: one bad link of two, as two edges report it
     interval: 1m
     input_series:

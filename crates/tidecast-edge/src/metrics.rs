@@ -12,7 +12,7 @@ use hyper_util::rt::TokioIo;
 use prometheus::{
     IntCounter, IntCounterVec, IntGauge, IntGaugeVec, Opts, Registry, TEXT_FORMAT, TextEncoder,
 };
-use tidecast_fleet::Fleet;
+use tidecast_fleet::{ArchiveId, Fleet, State};
 use tidecast_sender::faults::Fault;
 use tidecast_store::Store;
 use tokio::net::{TcpListener, TcpStream};
@@ -94,7 +94,7 @@ impl Edge {
                 }
                 let catalogue = self.fleet.catalogue().borrow().clone();
                 match render(
-                    &report,
+                    (&report, &self.fleet.confirmed()),
                     &titles,
                     &self.stats.link_statuses(&outcomes),
                     &self.stats.relays.statuses(&catalogue, *self.fleet.wall_clock().start()),
@@ -109,7 +109,7 @@ impl Edge {
 }
 
 fn render(
-    report: &EdgeReport,
+    (report, confirmed): (&EdgeReport, &State),
     titles: &[TitleStatus],
     links: &[LinkStatus],
     relays: &[RelayStatus],
@@ -168,6 +168,16 @@ fn render(
     for certificate in report.certificate.iter().chain(&report.admins) {
         let expiry = expiries.with_label_values(&[&certificate.holder]);
         expiry.set(expiry.get().max(certificate.expires as i64));
+    }
+    let help =
+        "Confirmed changes. This falls only if the history that the label names has lost some.";
+    let changes = labelled("confirmed_changes", help, "history")?;
+    // An edge that has only just started may not know yet how much is confirmed.
+    let is_level = report.fleet.current && report.fleet.group <= Some(confirmed.head.slot);
+    if let Some(fleet) = report.fleet.fleet_id.as_ref().filter(|_| is_level) {
+        let ArchiveId { generation, random } = confirmed.archive();
+        let history = format!("{fleet}-{generation}-{random}");
+        changes.with_label_values(&[&history]).set(confirmed.changes as i64);
     }
     let build = labelled("build_info", "Always 1. The label is this edge's version.", "version")?;
     build.with_label_values(&[&report.version]).set(1);

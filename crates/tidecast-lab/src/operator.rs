@@ -86,7 +86,8 @@ impl Operator {
         self.command(move |session| {
             // A ban locks its consoles out even while the archive is down.
             let client = &session.client;
-            let revoke = || client.await_lockout(client.begin_revoking(&consoles)?.position);
+            let revoke =
+                || client.await_lockout(client.begin_revoking(&consoles)?).map(|(epoch, _)| epoch);
             Some(match session.persist(revoke)? {
                 Ok(locked_out_from) => Input::RemovalConfirmed { event, locked_out_from },
                 Err(error) => Input::Trouble(format!("a revocation failed: {error}")),

@@ -98,6 +98,8 @@ stats! {
     Gauge channels_sending,
     /// Milliseconds from the commit of a key to its latest confirmation by a member.
     Gauge key_handout_ms,
+    /// 1 if a command has found that the fleet lacks changes which its folder has.
+    Gauge lost_changes,
     /// Join requests that were refused and sent to unicast.
     Counter joins_refused,
     /// Refusals with a reason.

@@ -47,12 +47,10 @@ impl FleetOption {
 
     /// Runs a command that changes the fleet. It undoes nothing that comes after this call.
     pub fn change<T>(&self, command: impl FnOnce(&Client) -> Result<T>) -> Result<T> {
-        self.run(Client::begin, command)
-    }
-
-    /// The same for a ban, which no one edge holds up, and which waits for a fleet that is down.
-    pub fn ban<T>(&self, command: impl FnOnce(&Client) -> Result<T>) -> Result<T> {
-        self.run(Client::begin_patiently, command)
+        let mut client = self.client()?;
+        client.begin().context("Nothing was changed")?;
+        let outcome = command(&client);
+        if is_made(&outcome) { self.witness(&client, outcome) } else { outcome }
     }
 
     /// Runs a command that changes the folder as well as the fleet, and may need no majority.
@@ -80,17 +78,6 @@ impl FleetOption {
         if client.knows_better() && self.open().is_ok_and(|folder| folder.is_own()) {
             save().ok();
         }
-    }
-
-    fn run<T>(
-        &self,
-        begin: fn(&mut Client) -> Result<(), admin::Error>,
-        command: impl FnOnce(&Client) -> Result<T>,
-    ) -> Result<T> {
-        let mut client = self.client()?;
-        begin(&mut client).context("Nothing was changed")?;
-        let outcome = command(&client);
-        if is_made(&outcome) { self.witness(&client, outcome) } else { outcome }
     }
 
     /// Ends a command whose change was made. This comes last, so that a ban reaches even a fleet that has lost changes.

@@ -3,10 +3,11 @@
 use std::collections::BTreeSet;
 use std::io::{self, BufWriter, Write};
 use std::path::PathBuf;
+use std::thread;
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
-use tidecast_edge::admin::{self, BATCH, Client, Edit, MAX_REVOKED, Outcome, Standing};
+use tidecast_edge::admin::{self, BATCH, Client, Edit, MAX_REVOKED};
 use tidecast_trust::console_id;
 use tidecast_wire::ids::ConsoleId;
 
@@ -49,7 +50,9 @@ impl Consoles {
             "that is {count}, and a fleet can hold {MAX_REVOKED}"
         );
         note!("Confirming this can take up to 25 s");
-        self.fleet.ban(|client| self.lock_out(client, &consoles))
+        let mut client = self.fleet.client()?;
+        client.begin_patiently().context("Nothing was changed")?;
+        self.lock_out(&client, &consoles)
     }
 
     fn lock_out(&self, client: &Client, consoles: &[ConsoleId]) -> Result<()> {
@@ -60,15 +63,21 @@ impl Consoles {
         warn_of_parts(consoles);
         let unsure =
             "the fleet did not confirm it. Some may be revoked, and it is safe to run this again";
-        let Outcome { standing, position } = client.begin_revoking(consoles).context(unsure)?;
-        let epoch = client.await_lockout(position).context(unsure)?;
+        let ban = client.begin_revoking(consoles).context(unsure)?;
+        // The wait takes nearly all of the 15 s, which leaves none for round trips after it.
+        let (lockout, witnessed) = thread::scope(|scope| {
+            let witness = scope.spawn(|| self.fleet.witness(client, Ok(())));
+            (client.await_lockout(ban), witness.join().expect("it does not panic"))
+        });
+        let (epoch, is_confirmed) = lockout.context(unsure)?;
         if self.file.is_some() {
             say!("Revoked {count}: they have no key for epoch {epoch} or any later one")?;
         }
         for console in &self.consoles {
             say!("Revoked {console}: it has no key for epoch {epoch} or any later one")?;
         }
-        if standing == Standing::Confirmed { Ok(()) } else { Err(admin::Error::InForce.into()) }
+        witnessed?;
+        if is_confirmed { Ok(()) } else { Err(admin::Error::InForce.into()) }
     }
 
     pub fn unrevoke(self) -> Result<()> {

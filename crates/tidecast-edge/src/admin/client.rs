@@ -2,6 +2,8 @@
 
 mod consoles;
 
+pub use consoles::Ban;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use std::sync::Arc;

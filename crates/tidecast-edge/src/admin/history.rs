@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures_util::future::join_all;
 use tidecast_archive::{Store, probe};
 use tidecast_fleet::{
     Archive, ArchiveError, ArchiveId, Chain, Edge, Genesis, LocalCopy, Members, Place,
@@ -15,8 +16,8 @@ use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::Error;
-use super::link::{RETRY, ask_fleet};
-use super::protocol::{Entries, Head, OwnCopy, Request};
+use super::link::{RETRY, ask_edge, ask_fleet};
+use super::protocol::{Done, Entries, Head, OwnCopy, Request};
 
 /// How long a fleet that has just had a majority may take to name the end of its history.
 pub const HISTORY_WAIT: Duration = Duration::from_secs(5);
@@ -121,12 +122,22 @@ pub(super) async fn begin(
 /// Compares the folder's copy with the fleet's history, and adds the confirmed entries that it lacks
 /// if it `may_write` and can. A majority has `wait` to name the end of that history.
 ///
-/// The copy is locked only while it is read or written, so a command that waits holds up no other.
+/// The edges are told of a loss, so that the alerts have the same verdict as the command.
 pub(super) async fn compare(
     fleet: &FleetDir,
     wait: Duration,
     may_write: bool,
 ) -> Result<(), Error> {
+    let outcome = follow(fleet, wait, may_write).await;
+    if let Err(Error::LostHistory(_)) = outcome {
+        let tell = async |edge| ask_edge::<Done>(fleet, edge, &Request::NoteLoss {}).await;
+        join_all(fleet.edges().iter().map(|edge| edge.id).map(tell).collect::<Vec<_>>()).await;
+    }
+    outcome
+}
+
+/// The copy is locked only while it is read or written, so a command that waits holds up no other.
+async fn follow(fleet: &FleetDir, wait: Duration, may_write: bool) -> Result<(), Error> {
     if !fleet.has_archive_key() {
         return Ok(());
     }

@@ -20,7 +20,7 @@ mod watch;
 
 use std::time::Duration;
 
-pub use client::{BATCH, Client};
+pub use client::{BATCH, Ban, Client};
 pub use disk_faults::watch_disk;
 pub use history::{HISTORY_WAIT, check_archive_of, hear_archive};
 pub use maintenance::Step;

@@ -55,6 +55,8 @@ pub(super) enum Request {
     OwnCopy { after: u64 },
     /// [`Done`], once the edge has synced that it refuses every earlier archive.
     LeaveArchive { next: ArchiveId },
+    /// [`Done`]. The caller has found that the fleet lacks changes which its folder has.
+    NoteLoss {},
     /// [`Titles`].
     Titles {
         #[serde(default)]
@@ -102,7 +104,11 @@ pub(super) enum Request {
     /// [`Outcome`](tidecast_fleet::Outcome).
     Revoke { stamp: Stamp, consoles: Vec<ConsoleId>, rest: Option<RestOfList> },
     /// [`Lockout`], once the last epoch before the revocation is in use.
-    AwaitLockout { revocation: Position },
+    AwaitLockout {
+        revocation: Position,
+        #[serde(default)]
+        stamp: Option<Stamp>,
+    },
     /// [`Revocations`]: the next of them in order of identity, or none at the end.
     Revocations { after: Option<ConsoleId> },
     /// [`Done`].
@@ -174,6 +180,7 @@ impl Request {
                 | Self::Confirmed { .. }
                 | Self::OwnCopy { .. }
                 | Self::LeaveArchive { .. }
+                | Self::NoteLoss {}
                 | Self::TimeOfDay {}
         )
     }
@@ -217,7 +224,13 @@ impl Request {
 
     /// Whether only the fleet's own folder may make it, since no other has the archive's key.
     pub fn needs_owner(&self) -> bool {
-        matches!(self, Self::Confirmed { .. } | Self::OwnCopy { .. } | Self::LeaveArchive { .. })
+        matches!(
+            self,
+            Self::Confirmed { .. }
+                | Self::OwnCopy { .. }
+                | Self::LeaveArchive { .. }
+                | Self::NoteLoss {}
+        )
     }
 }
 
@@ -407,6 +420,9 @@ pub struct TimeOfDay {
 pub(super) struct Lockout {
     /// The first key epoch that locks the consoles out.
     pub epoch: u64,
+    /// Whether the edit with the call's stamp is confirmed by now.
+    #[serde(default)]
+    pub is_confirmed: bool,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

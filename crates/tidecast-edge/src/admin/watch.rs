@@ -20,7 +20,7 @@ const PATIENCE: Duration = Duration::from_millis(500);
 /// Each comparison of the histories reads the folder's whole copy.
 const COMPARE_EVERY: Duration = Duration::from_secs(10);
 
-/// Asks the edges again and again, and changes nothing on them.
+/// Asks the edges again and again, and changes nothing that they serve.
 #[derive(Debug, Default)]
 pub struct Watcher {
     reports: Poll,

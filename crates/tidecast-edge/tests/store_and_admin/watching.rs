@@ -63,6 +63,17 @@ fn a_revocation_made_in_an_outage_is_confirmed_when_the_fleet_returns() {
 }
 
 #[test]
+fn a_ban_that_the_archive_takes_during_the_wait_for_its_lockout_ends_as_confirmed() {
+    let fleet = TestFleet::start(1);
+    let (archive, away) = (fleet.folder.path().with_extension("archive"), fleet.file(b""));
+    fs::remove_file(&away).and_then(|()| fs::rename(&archive, &away)).unwrap();
+    let ban = fleet.client.begin_revoking(&[name("thief")]).unwrap();
+    assert!(!fleet.client.await_lockout(ban).unwrap().1);
+    fs::rename(&away, &archive).unwrap();
+    eventually("it is confirmed", || fleet.client.await_lockout(ban).unwrap().1);
+}
+
+#[test]
 fn metrics_keep_a_name_as_text_and_health_follows_a_drain() {
     let fleet = TestFleet::start(1);
     fleet.publish_to_all(r#"a"} 9 \ b"#, b"bytes");

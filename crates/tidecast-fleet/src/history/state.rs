@@ -11,7 +11,7 @@ use tidecast_wire::ids::{EdgeId, Name};
 
 use super::edit::Edit;
 use super::embargoes::Embargoes;
-use super::entry::{Appendix, Body, Place, Start, Verdict};
+use super::entry::{Appendix, ArchiveId, Body, Place, Stamp, Start, Verdict};
 use super::guard::Guard;
 use super::memory::SpareMemory;
 use super::roster::Members;
@@ -22,6 +22,8 @@ use crate::error::Rejection;
 pub struct State {
     /// The last entry applied.
     pub head: Place,
+    /// How many edits have been made. Unlike the head, this does not rise with a cold start.
+    pub changes: u64,
     /// It has no epochs, which exist only in a group's memory.
     pub catalogue: Arc<Catalogue>,
     /// The edges.
@@ -62,6 +64,16 @@ pub struct Former {
 }
 
 impl State {
+    /// The archive from which the last group started.
+    pub fn archive(&self) -> ArchiveId {
+        self.start.archive
+    }
+
+    /// Whether it has the edit with this stamp.
+    pub fn has_made(&self, stamp: Stamp) -> bool {
+        matches!(self.decided.get(&stamp.id), Some((_, None)))
+    }
+
     pub(super) fn apply(&mut self, place: Place, (body, appendix): (Body, &Appendix)) {
         self.head = place;
         for edit in appendix.repeats.as_ref().map(|it| it.edits(self)).iter().flatten() {
@@ -106,6 +118,7 @@ impl State {
         let mut refusal = None;
         match verdict {
             Verdict::Made(edit) => {
+                self.changes += 1;
                 self.guard.note(edit, slot, Some(&self.catalogue));
                 self.note_move(edit, slot);
                 self.embargoes.note(edit, &self.catalogue);

@@ -16,7 +16,7 @@ use super::heartbeat::{self, Item};
 use super::lacking;
 use super::peers::{Peer, Peers, SILENCE};
 use super::reach::{OwnReach, Reach};
-use super::regions::Miss;
+use super::regions::{Counts, Miss};
 use super::shared::{FleetView, SharedState};
 use super::title_state::TitleState;
 use super::transmitter::{Transmitter, Transmitters};
@@ -57,6 +57,8 @@ pub struct ChannelSender {
     draining: bool,
     /// Its answers to other edges' questions, until the next heartbeat.
     answers: Vec<Item>,
+    /// The edges whose claims it repeats.
+    repeated: Vec<EdgeId>,
     started: Option<Time>,
     last_review: Time,
     next_beat: Time,
@@ -80,6 +82,7 @@ impl ChannelSender {
             has_ranked: false,
             draining: false,
             answers: Vec::new(),
+            repeated: Vec::new(),
             started: None,
             last_review: Time::default(),
             next_beat: Time::default(),
@@ -151,7 +154,16 @@ impl ChannelSender {
                 self.shared.stats.relays.hear_edge(now, from, uptime);
                 self.peers.hear(
                     from,
-                    Peer { heard: now, hears_me, ready, standing, lacks, vouches, connections },
+                    Peer {
+                        heard: now,
+                        hears_me,
+                        hears,
+                        ready,
+                        standing,
+                        lacks,
+                        vouches,
+                        connections,
+                    },
                 );
             }
             Item::AlsoLacks { page, bits } => self.peers.also_lacking.hear(now, from, page, bits),
@@ -174,9 +186,37 @@ impl ChannelSender {
                 self.shared.stats.outcome_counter().note_found(&downloads)
             }
             Item::Found { .. } => {}
+            Item::Suspect(link) => {
+                let counts = self.shared.demand().regions.last_poll_of(&link);
+                self.answers.extend(counts.into_iter().map(
+                    |(source, Counts { hearing, missing })| Item::Polled {
+                        link: link.clone(),
+                        source,
+                        hearing,
+                        missing,
+                    },
+                ));
+            }
+            Item::Polled { link, source, hearing, missing } => self.shared.demand().regions.hear(
+                &link,
+                (source, from),
+                Counts { hearing, missing },
+            ),
+            Item::Repeated { edge, title, channel, claim: (term, layers, standby, released) } => {
+                if edge != self.me && !self.peers.is_heard(edge) {
+                    let claim = Item::Sending { title, channel, term, layers, standby, released };
+                    self.hear_item(now, edge, claim);
+                }
+            }
             Item::Members { title, .. }
             | Item::Abandoned { title, .. }
             | Item::Sending { title, .. } => {
+                if let Item::Sending { channel, term, layers, standby, released, .. } = item
+                    && self.repeated.contains(&from)
+                {
+                    let claim = (term, layers, standby, released);
+                    self.answers.push(Item::Repeated { edge: from, title, channel, claim });
+                }
                 let id = self.numbered.get(&title);
                 if let Some(title_state) = id.and_then(|id| self.title_states.get_mut(id)) {
                     title_state.hear(now, from, &item);
@@ -253,6 +293,7 @@ impl ChannelSender {
                 max_revoked: self.shared.stats.max_revoked(self.me, now),
             });
             demand_items.append(&mut self.answers);
+            self.repeated = self.peers.cut_from_another();
             let links = self.links.run(moment, self.peers.is_certain());
             demand_items.extend(links.into_iter().map(Item::Link));
             let relays = self.shared.stats.relays.review(now, moment.catalogue.network.as_ref());
@@ -297,7 +338,9 @@ impl ChannelSender {
             let reach = std::mem::take(&mut demand.reach);
             reach.iter().for_each(|(source, shown)| self.hear_reach(now, *source, *shown));
             items.extend(reach.into_iter().map(|(source, reach)| Item::Reach { source, reach }));
-            for miss in demand.regions.review(now) {
+            let (misses, suspects) = demand.regions.review(now);
+            items.extend(suspects.into_iter().map(Item::Suspect));
+            for miss in misses {
                 self.hear_unreached(now, &miss);
                 let Miss { source, link, is_only_sender } = miss;
                 items.push(Item::Unreached { source, link, is_only_sender });

@@ -154,6 +154,41 @@ pub enum Item {
         #[cbor(n(1), with = "minicbor::bytes")]
         bits: Vec<u8>,
     },
+    /// Another edge's [`Self::Sending`], for those that don't hear that edge.
+    #[n(15)]
+    Repeated {
+        /// The edge that claims the channel.
+        #[n(0)]
+        edge: EdgeId,
+        /// The title.
+        #[n(1)]
+        title: u32,
+        /// The channel.
+        #[n(2)]
+        channel: ChannelIndex,
+        /// The claim's term, layers and standby, and whether it is released.
+        #[n(3)]
+        claim: (u32, u8, Option<EdgeId>, bool),
+    },
+    /// Asks what the other edges' consoles below a link hear, since its own there all miss some sender.
+    #[n(16)]
+    Suspect(#[n(0)] Name),
+    /// Answers that for one sender, from its last poll.
+    #[n(17)]
+    Polled {
+        /// The link.
+        #[n(0)]
+        link: Name,
+        /// The address that the channels come from.
+        #[n(1)]
+        source: IpAddr,
+        /// How many of its consoles heard them.
+        #[n(2)]
+        hearing: u32,
+        /// How many did not.
+        #[n(3)]
+        missing: u32,
+    },
 }
 
 impl Item {
@@ -170,6 +205,9 @@ impl Item {
             | Self::Reach { .. }
             | Self::Departed(_)
             | Self::Found { .. }
+            | Self::Repeated { .. }
+            | Self::Suspect(_)
+            | Self::Polled { .. }
             | Self::Unreached { .. } => None,
         }
     }

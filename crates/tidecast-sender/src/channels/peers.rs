@@ -46,6 +46,7 @@ pub(super) struct Peers {
 pub(super) struct Peer {
     pub heard: Time,
     pub hears_me: bool,
+    pub hears: Vec<EdgeId>,
     pub ready: bool,
     pub standing: Standing,
     pub lacks: Vec<u32>,
@@ -180,6 +181,26 @@ impl Peers {
         fit.map(|(edge, peer)| (*edge, peer.connections))
     }
 
+    pub fn is_heard(&self, edge: EdgeId) -> bool {
+        self.heard.contains_key(&edge)
+    }
+
+    /// The edges in touch that another such edge does not hear, and whose claims this one must repeat for it.
+    /// That falls to the lowest edge that lies between the two.
+    pub fn cut_from_another(&self) -> Vec<EdgeId> {
+        let ready = || self.heard.iter().filter(|(_, peer)| peer.ready);
+        let is_between = |one: &EdgeId, other: &Peer| {
+            let mut lower = self.heard.range(..self.me);
+            !lower.any(|(edge, peer)| peer.hears.contains(one) && other.hears.contains(edge))
+        };
+        let is_missed = |one: &EdgeId| {
+            ready().any(|(it, other)| {
+                it != one && !other.hears.contains(one) && is_between(one, other)
+            })
+        };
+        ready().map(|(edge, _)| *edge).filter(is_missed).collect()
+    }
+
     pub fn hears(&self) -> Vec<EdgeId> {
         self.heard.keys().copied().collect()
     }
@@ -202,11 +223,20 @@ mod tests {
         let catalogue =
             Catalogue { edges, voters: [me, far, voter].into(), ..Catalogue::default() };
         let (mut peers, heard) = (Peers::new(me), Time(Duration::from_secs(9)));
-        let (standing, lacks, connections) = Default::default();
+        let (standing, lacks, hears, connections) = Default::default();
         let vouches = vec![me, far];
         peers.hear(
             voter,
-            Peer { heard, hears_me: true, ready: false, standing, lacks, vouches, connections },
+            Peer {
+                heard,
+                hears_me: true,
+                hears,
+                ready: false,
+                standing,
+                lacks,
+                vouches,
+                connections,
+            },
         );
         for (now, is_alive) in [(heard, true), (heard + RECENT, true), (heard + SILENCE, false)] {
             peers.review(Moment { now, fleet_now: None, catalogue: &catalogue });

@@ -1,16 +1,18 @@
 //! Finds an edge whose channels reach some links and not others.
 //!
-//! Each edge polls its own consoles, link by link. Homes with no multicast miss every sender alike, so
+//! Each edge polls its own consoles, link by link. Where they all miss some sender, it asks for the other
+//! edges' counts, and adds those to its next poll. Homes with no multicast miss every sender alike, so
 //! the consoles of other senders show how common those are. A sender is to blame if none of its
 //! consoles below the link hears it, and they are too many for that to be chance. A link's only sender
 //! is compared with the other links. This only raises a fault and moves no channel, so a link full of
 //! liars costs other consoles nothing.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
 use std::time::Duration;
 
-use tidecast_wire::ids::Name;
+use tidecast_wire::ids::{EdgeId, Name};
 use tidecast_wire::time::Time;
 
 /// How long a poll lasts. Most consoles report within it.
@@ -19,17 +21,26 @@ const POLL: Duration = Duration::from_secs(8);
 const CHANCE: f64 = 1e-4;
 /// A link's homes may be worse off than those of other links, so this share at least is taken to lack multicast.
 const WORST_HOMES: f64 = 0.7;
+/// The most links that an edge asks about after one poll.
+const ASKED_LINKS: usize = 16;
 /// How long a sender is blamed after an edge last found that it misses a link.
 pub(super) const BLAMED: Duration = Duration::from_secs(60);
 
 /// What one edge's consoles show of each sender, below each link.
 #[derive(Default)]
 pub(crate) struct Regions {
-    counts: BTreeMap<Name, BTreeMap<IpAddr, Counts>>,
+    counts: Poll,
+    last: Poll,
+    /// What other edges have said of the links that it last asked about.
+    others: BTreeMap<Name, BTreeMap<(IpAddr, EdgeId), Counts>>,
+    /// When it last asked about each link where its own consoles still all miss a sender.
+    asked: BTreeMap<Name, Time>,
     ends: Time,
     /// What the last poll found. A sender that has only just begun may fail one, but not two.
     suspects: BTreeSet<(IpAddr, Name)>,
 }
+
+type Poll = BTreeMap<Name, BTreeMap<IpAddr, Counts>>;
 
 /// A sender that no console below a link hears.
 #[derive(Clone)]
@@ -41,9 +52,9 @@ pub(crate) struct Miss {
 }
 
 #[derive(Clone, Copy, Default)]
-struct Counts {
-    hearing: u32,
-    missing: u32,
+pub(crate) struct Counts {
+    pub hearing: u32,
+    pub missing: u32,
 }
 
 /// The ends of the polls that last counted one console as missing a sender, and as hearing one.
@@ -59,18 +70,53 @@ impl Regions {
         }
     }
 
-    /// Ends the poll if it is time, and returns each sender that misses a link.
-    pub fn review(&mut self, now: Time) -> Vec<Miss> {
+    /// What its own consoles below a link showed of each sender.
+    pub fn last_poll_of(&self, link: &Name) -> BTreeMap<IpAddr, Counts> {
+        self.last.get(link).cloned().unwrap_or_default()
+    }
+
+    /// Takes in what one edge's consoles showed of one sender.
+    pub fn hear(&mut self, link: &Name, of: (IpAddr, EdgeId), counts: Counts) {
+        self.others.get_mut(link).map(|answers| answers.insert(of, counts));
+    }
+
+    /// Ends the poll if it is time. Returns each sender that misses a link, and the links to ask about.
+    pub fn review(&mut self, now: Time) -> (Vec<Miss>, Vec<Name>) {
         if now < self.ends {
-            return Vec::new();
+            return Default::default();
         }
-        self.ends = now + POLL;
-        let (earlier, links) =
-            (std::mem::take(&mut self.suspects), std::mem::take(&mut self.counts));
-        let anywhere = share_without_multicast(links.values().flat_map(BTreeMap::values));
+        (self.ends, self.last) = (now + POLL, std::mem::take(&mut self.counts));
+        let misses = self.judge();
+        self.others = self.next_questions(now).map(|link| (link, BTreeMap::new())).collect();
+        (misses, self.others.keys().cloned().collect())
+    }
+
+    /// Links that the fleet's consoles bear out come first, and the rest take turns.
+    fn next_questions(&mut self, now: Time) -> impl Iterator<Item = Name> + use<> {
+        let borne_out = BTreeSet::from_iter(self.suspects.iter().map(|(_, link)| link));
+        let mut links = Vec::from_iter(self.last.iter().filter_map(|(link, senders)| {
+            let missing =
+                senders.values().filter(|it| it.hearing == 0).map(|it| it.missing).max()?;
+            let asked = self.asked.get(link).copied().unwrap_or_default();
+            Some((!borne_out.contains(link), asked, Reverse(missing), link.clone()))
+        }));
+        links.sort_unstable();
+        links.iter_mut().take(ASKED_LINKS).for_each(|(_, asked, ..)| *asked = now);
+        self.asked = links.iter().map(|(_, asked, _, link)| (link.clone(), *asked)).collect();
+        links.into_iter().take(ASKED_LINKS).map(|(.., link)| link)
+    }
+
+    fn judge(&mut self) -> Vec<Miss> {
+        let earlier = std::mem::take(&mut self.suspects);
+        let anywhere = share_without_multicast(self.last.values().flat_map(BTreeMap::values));
         let anywhere = anywhere.unwrap_or(0.0).max(WORST_HOMES);
         let mut misses = Vec::new();
-        for (link, senders) in links {
+        for (link, own) in &self.last {
+            let mut senders = own.clone();
+            for ((source, _), theirs) in self.others.get(link).into_iter().flatten() {
+                let Counts { hearing, missing } = senders.entry(*source).or_default();
+                (*hearing, *missing) = (*hearing + theirs.hearing, *missing + theirs.missing);
+            }
             let is_only_sender = senders.len() == 1;
             let share = share_without_multicast(senders.values());
             // A link that several senders all miss is itself at fault.
@@ -107,7 +153,7 @@ mod tests {
         let source = |sender: usize| IpAddr::from([192, 0, 2, sender as u8]);
         let mut blames = Vec::new();
         for second in 0..=3 * POLL.as_secs() {
-            blames.extend(regions.review(Time(Duration::from_secs(second))));
+            blames.extend(regions.review(Time(Duration::from_secs(second))).0);
             for (link, senders) in [("north", north), ("south", [(50, 0); 2])] {
                 for (sender, (hearing, missing)) in senders.into_iter().enumerate() {
                     for console in 0..hearing + missing {
@@ -139,6 +185,21 @@ mod tests {
         assert_eq!(blames([(0, 500), (6, 0)]), 2);
         assert_eq!(blames([(0, 500), (0, 0)]), 2);
         assert_eq!(blames([(0, 20), (0, 0)]), 0, "so few may all lack multicast");
+    }
+
+    #[test]
+    fn every_link_where_its_own_consoles_miss_a_sender_is_asked_about_in_turn() {
+        let (mut regions, mut asked) = (Regions::default(), BTreeSet::new());
+        for poll in 0..=3 {
+            let links = regions.review(Time(POLL * poll)).1;
+            assert!(links.len() <= ASKED_LINKS);
+            asked.extend(links);
+            for link in 0..3 * ASKED_LINKS {
+                let (link, source) = (link.to_string().parse().unwrap(), [192, 0, 2, 1].into());
+                regions.count(&mut Ballot::default(), &link, source, false);
+            }
+        }
+        assert_eq!(asked.len(), 3 * ASKED_LINKS);
     }
 
     #[test]

@@ -105,6 +105,9 @@ impl TitleState {
             | Item::Reach { .. }
             | Item::Departed(_)
             | Item::Found { .. }
+            | Item::Repeated { .. }
+            | Item::Suspect(_)
+            | Item::Polled { .. }
             | Item::Unreached { .. } => {}
         }
     }

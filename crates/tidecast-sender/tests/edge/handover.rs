@@ -248,6 +248,25 @@ fn when_every_edge_stutters_no_channel_or_console_moves() {
 }
 
 #[test]
+fn two_sites_that_stutter_and_cannot_reach_each_other_soon_send_each_channel_once() {
+    for starved in [&[0][..], &[1], &[0, 1]] {
+        // The third only votes.
+        let mut fleet = Fleet::busy(3, 2);
+        (0..3).for_each(|edge| fleet.edge(edge).catalogue.voters = [0, 1, 2].map(EdgeId).into());
+        fleet.run(1000);
+        fleet.reaches = |from, to| from + to != 1;
+        let mut doubled = 0;
+        for step in 0..100 {
+            stutter(&mut fleet, if step < 20 { starved } else { &[] }, 1);
+            doubled += usize::from(fleet.senders().iter().any(|senders| senders.len() > 1));
+        }
+        assert!(doubled <= 2, "{starved:?}: sent twice for {doubled} half seconds");
+        assert!(fleet.longest_gap() < Duration::from_secs(1), "{:?}", fleet.longest_gaps);
+        assert_one_sender_each(&fleet);
+    }
+}
+
+#[test]
 fn an_edge_that_cannot_read_its_rows_gives_up_its_channels() {
     let mut fleet = Fleet::busy(3, 3);
     fleet.edge(0).store.hang();

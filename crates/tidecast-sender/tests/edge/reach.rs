@@ -90,7 +90,8 @@ fn a_channel_that_nobody_can_hear_tries_each_edge_once_and_blames_none() {
 }
 
 /// Whether a sender is blamed if 30 consoles below one link miss it, and are spread over so many edges.
-fn is_blamed_for_a_link(edges: usize) -> bool {
+/// One of them may be `lucky` and hear it.
+fn is_blamed_for_a_link(edges: usize, lucky: Option<usize>) -> bool {
     const ELSEWHERE: usize = 32;
     let mut fleet = Fleet::of((0..3).map(|me| Edge::numbered(me, 3, 1, room_for(64))), 0);
     let link = |name: &str, parent, prefixes| Link {
@@ -117,14 +118,19 @@ fn is_blamed_for_a_link(edges: usize) -> bool {
     }
     for _ in 0..30 {
         fleet.run(2000);
-        consoles().for_each(|it| testify(&mut fleet, it % edges, it, it == ELSEWHERE));
+        let hears = |console| console == ELSEWHERE || Some(console) == lucky;
+        consoles().for_each(|it| testify(&mut fleet, it % edges, it, hears(it)));
     }
     faulty(&fleet) == fleet.senders()[0]
 }
 
 #[test]
-#[should_panic(expected = "no edge reads as faulty")]
 fn a_links_only_sender_is_blamed_whichever_edges_its_consoles_are_on() {
-    assert!(is_blamed_for_a_link(1));
-    assert!(is_blamed_for_a_link(3), "no edge reads as faulty");
+    assert!(is_blamed_for_a_link(1, None));
+    assert!(is_blamed_for_a_link(3, None), "no edge reads as faulty");
+}
+
+#[test]
+fn one_console_below_the_link_that_hears_its_sender_clears_it_from_any_edge() {
+    assert!(!is_blamed_for_a_link(3, Some(7)));
 }

@@ -215,7 +215,7 @@ fn a_revoked_edge_is_cut_off_until_it_is_given_a_new_certificate_by_hand() {
     wait_until_ready(&work);
 }
 
-fn metrics(work: &Workdir) -> String {
+pub fn metrics(work: &Workdir) -> String {
     let address = EdgeConfig::load(work.path("fleet/edge-0/edge.toml")).unwrap().metrics_listen;
     let (mut stream, mut page) = (TcpStream::connect(address.unwrap()).unwrap(), String::new());
     stream.write_all(b"GET /metrics HTTP/1.0\r\n\r\n").unwrap();

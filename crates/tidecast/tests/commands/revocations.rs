@@ -1,5 +1,6 @@
 use std::fs;
-use std::process::Command;
+use std::io::{BufRead, BufReader};
+use std::process::{Command, Stdio};
 
 use rustix::process::{Signal, kill_process};
 use tidecast_trust::EdgeConfig;
@@ -29,6 +30,19 @@ fn a_list_is_revoked_from_a_file_and_listed_and_undone() {
     work.refuse(&get("console-000000"), "revoked");
     assert_eq!(work.run("unrevoke --fleet fleet --file list"), "Let 110000 consoles back in\n");
     assert_eq!(work.run("revocations --fleet fleet --json"), "[]\n");
+}
+
+#[test]
+fn revoke_has_nothing_left_to_ask_the_fleet_once_its_lockout_has_begun() {
+    let (work, _up) = Workdir::with_fleet();
+    work.run("status --fleet fleet --wait 60s");
+    let before = work.hash("fleet/history");
+    let mut revoke = work.command("revoke --fleet fleet thief");
+    let mut revoke = revoke.stdout(Stdio::piped()).spawn().unwrap();
+    let said = BufReader::new(revoke.stdout.take().unwrap()).lines().next().unwrap().unwrap();
+    revoke.kill().and_then(|()| revoke.wait()).unwrap();
+    assert!(said.starts_with("Revoked thief"), "{said}");
+    assert_ne!(work.hash("fleet/history"), before);
 }
 
 #[test]

@@ -3,6 +3,7 @@
 use rustix::process::{Signal, kill_process};
 use tidecast_testing::in_private_network;
 
+use crate::certificates::metrics;
 use crate::harness::{Workdir, wait_for};
 use crate::rollbacks::{kill_edges, put_back, start_edge};
 
@@ -73,11 +74,15 @@ fn the_folder_shows_and_mends_a_rollback_of_the_archive_together_with_every_edge
     work.tool("sh", &["-c", "tar cf backup fleet.archive fleet/edge-*"]);
     let edges = [0, 1, 2].map(|edge| start_edge(&work, edge));
     recall(&work);
+    let (history, before) = confirmed_changes(&work);
     drop(edges);
     work.tool("sh", &["-c", "rm -r fleet.archive fleet/edge-*; tar xf backup"]);
     let _edges = [0, 1, 2].map(|edge| start_edge(&work, edge));
     (0..3).for_each(|edge| work.wait_until_serving(edge));
+    let after = confirmed_changes(&work);
+    assert!(after.0 == history && after.1 < before, "{after:?} follows {history} {before}");
     work.refuse("status --fleet fleet", "the fleet has lost changes");
+    wait_for("the alert", || metrics(&work).contains("tidecast_lost_changes 1"));
     work.refuse("seed-archive --fleet fleet", "choose one with --from");
     let seed = "seed-archive --fleet fleet --from folder --give-up-later-changes";
     work.refuse(seed, "Move that aside");
@@ -85,6 +90,22 @@ fn the_folder_shows_and_mends_a_rollback_of_the_archive_together_with_every_edge
     work.run(seed);
     work.run("status --fleet fleet --wait 60s");
     work.refuse(RECALLED, "withdrawn");
+    wait_for("the alert to end", || metrics(&work).contains("tidecast_lost_changes 0"));
+    assert_ne!(confirmed_changes(&work).0, history);
+}
+
+/// The series by which Prometheus sees a loss, and its value.
+fn confirmed_changes(work: &Workdir) -> (String, u64) {
+    let read = |line: &str| {
+        let (history, count) = line.strip_prefix("tidecast_confirmed_changes")?.split_once(' ')?;
+        Some((history.to_owned(), count.parse().ok()?))
+    };
+    let mut found = None;
+    wait_for("the edge to be current", || {
+        found = metrics(work).lines().find_map(read);
+        found.is_some()
+    });
+    found.unwrap()
 }
 
 #[test]

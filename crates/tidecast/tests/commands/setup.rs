@@ -154,6 +154,21 @@ fn check_refuses_settings_that_can_never_work() {
 }
 
 #[test]
+fn a_system_with_no_certificates_is_named_as_the_reason_that_a_bucket_fails() {
+    let (work, bucket) = (Workdir::new(), std::net::TcpListener::bind("127.0.0.1:0").unwrap());
+    fs::create_dir(work.path("none")).unwrap();
+    let rates = "--backbone 1Gbit --slowest-line 8Mbit --fastest-line 100Mbit";
+    let mut init =
+        work.command(&format!("init --dir fleet --archive s3://history/a {rates} 127.0.0.1"));
+    init.env_remove("SSL_CERT_FILE").env("SSL_CERT_DIR", work.path("none"));
+    init.env("AWS_ENDPOINT_URL", format!("http://{}", bucket.local_addr().unwrap()));
+    let mut init =
+        work.spawn(init.envs([("AWS_ACCESS_KEY_ID", "a"), ("AWS_SECRET_ACCESS_KEY", "b")]));
+    assert_eq!(init.end().code(), Some(1));
+    assert!(init.printed().contains("CA certificates"), "{}", init.printed());
+}
+
+#[test]
 fn counts_of_downloads_outlast_a_restart() {
     let (work, up) = Workdir::with_fleet();
     work.publish("patch", 100_000);

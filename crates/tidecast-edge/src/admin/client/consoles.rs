@@ -1,24 +1,30 @@
 //! Revoking consoles, and letting them back in.
 
-use tidecast_fleet::{Edit, Outcome, Position, RestOfList, Stamp, Standing};
+use tidecast_fleet::{Edit, Outcome, RestOfList, Stamp, Standing};
 use tidecast_wire::ids::ConsoleId;
 
 use super::{BATCH, Client};
 use crate::admin::Error;
 use crate::admin::protocol::{Edited, Head, Lockout, Request, Revocations};
 
+/// A ban that is in force, though its consoles may still have keys.
+#[derive(Clone, Copy, Debug)]
+pub struct Ban {
+    stamp: Stamp,
+    outcome: Outcome,
+}
+
 impl Client {
     /// Removes consoles, and returns the first key epoch that locks them out.
     pub fn revoke(&self, consoles: Vec<ConsoleId>) -> Result<u64, Error> {
-        let Outcome { standing, position } = self.begin_revoking(&consoles)?;
-        let epoch = self.await_lockout(position)?;
-        if standing == Standing::Confirmed { Ok(epoch) } else { Err(Error::InForce) }
+        let (epoch, is_confirmed) = self.await_lockout(self.begin_revoking(&consoles)?)?;
+        if is_confirmed { Ok(epoch) } else { Err(Error::InForce) }
     }
 
     /// The first step of [`Self::revoke`], which returns once the ban is in force.
     ///
     /// It is tried for 90 s, even with every edge down.
-    pub fn begin_revoking(&self, consoles: &[ConsoleId]) -> Result<Outcome, Error> {
+    pub fn begin_revoking(&self, consoles: &[ConsoleId]) -> Result<Ban, Error> {
         let mut last = None;
         for (batch, rest) in parts(consoles, true) {
             last = Some(self.revoke_batch(batch, rest)?);
@@ -28,29 +34,25 @@ impl Client {
     }
 
     /// A command that is still running has the last word, so it asks again if another came between.
-    fn revoke_batch(
-        &self,
-        consoles: &[ConsoleId],
-        rest: Option<RestOfList>,
-    ) -> Result<Outcome, Error> {
+    fn revoke_batch(&self, consoles: &[ConsoleId], rest: Option<RestOfList>) -> Result<Ban, Error> {
         loop {
             let Head { place, .. } = self.ask_all(Request::Head {})?;
-            let request = Request::Revoke {
-                stamp: Stamp::new(place),
-                consoles: consoles.to_vec(),
-                rest: rest.clone(),
-            };
+            let stamp = Stamp::new(place);
+            let request =
+                Request::Revoke { stamp, consoles: consoles.to_vec(), rest: rest.clone() };
             // No one edge that hangs can delay a short list. A long one would fill the operator's line.
             match if consoles.len() < BATCH { self.ask_all(request) } else { self.ask(request) } {
                 Err(Error::Overtaken(_)) => {}
-                outcome => return outcome,
+                outcome => return outcome.map(|outcome| Ban { stamp, outcome }),
             }
         }
     }
 
-    /// The second step, which takes up to one key epoch.
-    pub fn await_lockout(&self, revocation: Position) -> Result<u64, Error> {
-        self.ask_all(Request::AwaitLockout { revocation }).map(|Lockout { epoch }| epoch)
+    /// The second step, which takes up to 15 s. It returns the epoch, and whether the ban is confirmed by then.
+    pub fn await_lockout(&self, Ban { stamp, outcome }: Ban) -> Result<(u64, bool), Error> {
+        let request = Request::AwaitLockout { revocation: outcome.position, stamp: Some(stamp) };
+        let Lockout { epoch, is_confirmed } = self.ask_all(request)?;
+        Ok((epoch, is_confirmed || outcome.standing == Standing::Confirmed))
     }
 
     /// The consoles that are revoked, in order of identity.

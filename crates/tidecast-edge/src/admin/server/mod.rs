@@ -32,6 +32,7 @@ mod branches;
 mod claims;
 mod copies;
 mod indexes;
+mod losses;
 mod network;
 mod studios;
 mod titles;
@@ -71,10 +72,12 @@ pub async fn serve(
         maintenance,
         claims: Default::default(),
         copies: Default::default(),
+        loss: Default::default(),
     });
     let mut tasks = JoinSet::new();
     tasks.spawn(server.clone().seed_log());
     tasks.spawn(server.clone().keep_indexes());
+    tasks.spawn(server.clone().show_loss());
     tasks.spawn(server.clone().keep_copies_of_absent(config.data_dir));
     tasks.spawn(crate::totals::share(server.fleet.clone(), server.stats.clone()));
     while let Some((caller, service, send, receive)) = streams.recv().await {
@@ -100,6 +103,7 @@ struct Server {
     maintenance: Mutex<()>,
     claims: claims::Claims,
     copies: copies::Kept,
+    loss: losses::Finding,
 }
 
 impl Server {
@@ -207,6 +211,10 @@ impl Server {
             Request::LeaveArchive { next } => {
                 reply(send, agreed(fleet.leave_archive(next).boxed()).await.map(|()| Done {})).await
             }
+            Request::NoteLoss {} => {
+                self.note_loss().await;
+                reply(send, Ok(Done {})).await
+            }
             Request::TimeOfDay {} => {
                 let (earliest, latest) = fleet.wall_clock().into_inner();
                 reply(send, Ok(TimeOfDay { earliest, latest })).await
@@ -285,9 +293,10 @@ impl Server {
                 reply(send, agreed(self.edit_with(stamp, Edit::Revoke(consoles), intent)).await)
                     .await
             }
-            Request::AwaitLockout { revocation } => {
+            Request::AwaitLockout { revocation, stamp } => {
                 let epoch = agreed(fleet.await_lockout(revocation).boxed()).await;
-                reply(send, epoch.map(|epoch| Lockout { epoch })).await
+                let is_confirmed = stamp.is_some_and(|stamp| fleet.confirmed().has_made(stamp));
+                reply(send, epoch.map(|epoch| Lockout { epoch, is_confirmed })).await
             }
             Request::Revocations { after } => {
                 let page = agreed(fleet.revocations(after, REVOCATIONS_PAGE).boxed()).await;
