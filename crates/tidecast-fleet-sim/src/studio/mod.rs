@@ -71,6 +71,7 @@ impl Studio {
             2 if is_up => Wish::AddPatch { build, patch: rng.random_range(1..4) },
             3 => Wish::Withdraw { build },
             4 => Wish::Reschedule { build, at },
+            5 if rng.random_bool(0.5) => Wish::Remove { branch: rng.random_range(0..BRANCHES) },
             _ => Wish::Move { branch: rng.random_range(0..BRANCHES), build, at },
         };
         let stamp = Stamp { seen: cluster.node(index).chain().head(), id: rng.random() };

@@ -29,6 +29,9 @@ pub enum Wish {
         build: usize,
         at: u64,
     },
+    Remove {
+        branch: usize,
+    },
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -43,6 +46,8 @@ pub struct Model {
 pub struct Build {
     pub withdrawn: bool,
     pub release_at: u64,
+    /// Whether a move gave it that time.
+    pub is_by_move: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -53,7 +58,7 @@ pub struct Branch {
 
 impl Default for Build {
     fn default() -> Self {
-        Self { withdrawn: false, release_at: HELD }
+        Self { withdrawn: false, release_at: HELD, is_by_move: false }
     }
 }
 
@@ -62,6 +67,10 @@ impl Model {
     pub fn after(mut self, wish: Wish, now: u64, is_pending: impl Fn(usize) -> bool) -> Self {
         let is_unreleased =
             |model: &Self, build: usize| model.builds[build].release_at > now || is_pending(build);
+        // No move takes back a release that another command made.
+        let may_retime = |model: &Self, build: usize| {
+            model.builds[build].release_at > now || is_pending(build) && model.builds[build].is_by_move
+        };
         match wish {
             Wish::AddPatch { .. } => {}
             Wish::Reschedule { build, at } => self.reschedule(build, at),
@@ -72,6 +81,7 @@ impl Model {
                     && self.arrival(build, now) > now.max(self.builds[build].release_at)
                 {
                     self.reschedule(build, self.arrival(build, now));
+                    self.builds[build].is_by_move = self.builds[build].release_at < HELD;
                 }
             }
             Wish::Withdraw { build } => {
@@ -79,21 +89,24 @@ impl Model {
                 let call_off =
                     |it: &mut Branch| it.next.take_if(|next| next.0 == build && next.1 > now);
                 if self.branches.iter_mut().filter_map(call_off).count() > 0
-                    && is_unreleased(&self, build)
+                    && may_retime(&self, build)
                 {
                     self.hold(build, now);
                 }
             }
+            Wish::Remove { branch } => {
+                let (before, old) = (self.clone(), std::mem::take(&mut self.branches[branch]).settled(now));
+                let left = old.builds.into_iter().filter(|it| before.builds[*it].release_at <= now);
+                let touched = left.chain(old.next.map(|next| next.0));
+                touched.filter(|it| may_retime(&before, *it)).for_each(|it| self.hold(it, now));
+            }
             Wish::Move { branch, build, at } => {
-                let (before, mut old) = (self.clone(), std::mem::take(&mut self.branches[branch]));
-                if let Some((due, _)) = old.next.take_if(|next| next.1 <= now) {
-                    old.go_to(due);
-                }
+                let (before, old) = (self.clone(), std::mem::take(&mut self.branches[branch]).settled(now));
                 let is_put_off = |build: usize| before.builds[build].release_at > now;
                 let mut new =
                     Branch { builds: old.builds.clone(), next: (at > now).then_some((build, at)) };
                 if at > now {
-                    new.builds.pop_if(|last| *last == build && is_unreleased(&before, build));
+                    new.builds.pop_if(|last| *last == build && may_retime(&before, build));
                 } else {
                     new.builds.pop_if(|last| is_put_off(*last));
                     new.go_to(build);
@@ -101,7 +114,7 @@ impl Model {
                 let left =
                     old.builds.iter().filter(|it| !new.builds.contains(it) && !is_put_off(**it));
                 let touched = left.copied().chain(old.next.map(|next| next.0)).chain([build]);
-                touched.filter(|it| is_unreleased(&before, *it)).for_each(|it| self.hold(it, now));
+                touched.filter(|it| may_retime(&before, *it)).for_each(|it| self.hold(it, now));
                 // One that overlaps the withdrawal of the coming build is as cautious as the withdrawal.
                 if old.next.is_none_or(|next| !self.builds[next.0].withdrawn) {
                     self.embargoes[build][branch] = 0;
@@ -114,7 +127,7 @@ impl Model {
     }
 
     fn reschedule(&mut self, build: usize, at: u64) {
-        self.builds[build].release_at = at;
+        (self.builds[build].release_at, self.builds[build].is_by_move) = (at, false);
         for (branch, embargo) in self.branches.iter().zip(&mut self.embargoes[build]) {
             if branch.builds.contains(&build) || branch.next.is_some_and(|next| next.0 == build) {
                 *embargo = at;
@@ -128,6 +141,7 @@ impl Model {
         let times = branches.filter_map(|(it, embargo)| Some(it.arrival(build, now)?.max(embargo)));
         let until = Some(times.min().unwrap_or(HELD)).filter(|at| *at > now);
         self.builds[build].release_at = self.builds[build].release_at.max(until.unwrap_or(0));
+        self.builds[build].is_by_move = true;
     }
 
     fn arrival(&self, build: usize, now: u64) -> u64 {
@@ -142,6 +156,13 @@ impl Branch {
             _ if self.builds.last() == Some(&build) => Some(now),
             next => next.filter(|next| next.0 == build).map(|next| next.1),
         }
+    }
+
+    fn settled(mut self, now: u64) -> Self {
+        if let Some((due, _)) = self.next.take_if(|next| next.1 <= now) {
+            self.go_to(due);
+        }
+        self
     }
 
     fn go_to(&mut self, build: usize) {

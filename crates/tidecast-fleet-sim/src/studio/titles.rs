@@ -30,17 +30,22 @@ pub fn command(wish: Wish, now: u64) -> Command {
                 releases: Vec::new(),
             }
         }
+        Wish::Remove { branch } => {
+            Edit::SetBranch { name: branch_name(branch), branch: None, now, releases: Vec::new() }
+        }
     };
     let hold = matches!(wish, Wish::Publish { hold: true, .. });
     Command { edit, intent: Intent { time: Some((now, now)), hold, ..Intent::default() } }
 }
 
-pub fn model_of(State { catalogue, embargoes, .. }: &State) -> Model {
+pub fn model_of(state: &State) -> Model {
+    let State { catalogue, embargoes, .. } = state;
     let number =
         |name: &Name| (0..BUILDS).find(|it| index(*it) == *name).expect("it is the studio's");
     let build = |build| {
         let title = &catalogue.titles[&index(build)];
-        Build { withdrawn: title.withdrawn, release_at: title.release_at.unwrap_or(0) }
+        let (release_at, is_by_move) = (title.release_at.unwrap_or(0), state.is_timed_by_a_move(&index(build)));
+        Build { withdrawn: title.withdrawn, release_at, is_by_move }
     };
     let branch = |branch| {
         let catalogue::Branch { builds, next } = catalogue.branches.get(&branch_name(branch))?;
@@ -63,6 +68,13 @@ pub fn stray_part(catalogue: &Catalogue) -> Option<Name> {
             .find(|(_, it)| index.withdrawn || it.release_at != index.release_at)
             .map(|it| it.0.clone())
     })
+}
+
+/// The build that a branch gives, if that is out.
+#[cfg(test)]
+pub fn given(catalogue: &Catalogue, branch: usize, now: u64) -> Option<Name> {
+    let is_out = |it: &Name| catalogue.titles.get(it).is_some_and(|it| !it.withdrawn && it.release_at <= Some(now));
+    catalogue.through_branch(&branch_name(branch), now).filter(is_out)
 }
 
 fn index(build: usize) -> Name {

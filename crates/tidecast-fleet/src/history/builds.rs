@@ -81,11 +81,15 @@ impl Builds<'_> {
             let next = branch.next.take_if(|next| next.build == *build && now < next.at);
             called_off.extend(next.map(|_| name.clone()));
         }
+        let releases = match self.may_retime(build, branches.iter(), now) {
+            true => self.releases(build, HELD, branches.iter(), now),
+            false => Vec::new(),
+        };
         let stay = |name: Name| Edit::SetBranch {
             branch: branches.get(&name).cloned(),
             name,
             now,
-            releases: self.releases(build, HELD, branches.iter(), now),
+            releases: releases.clone(),
         };
         called_off.into_iter().map(stay).collect()
     }

@@ -7,7 +7,6 @@ use immutable_chunkmap::map::MapS;
 use tidecast_trust::ArchiveKey;
 use tidecast_wire::ids::ObjectId;
 
-use super::edit::Edit;
 use super::entry::{
     Appendix, ArchiveId, Body, Entry, Genesis, Place, Repeats, Verdict, entry_name,
 };
@@ -263,11 +262,6 @@ impl Chain {
             state.apply(place, (body, &appendix));
         }
         state
-    }
-
-    /// What the entries in these slots take away, each with its stamp's ID.
-    pub(crate) fn restrictions(&self, slots: RangeInclusive<u64>) -> Vec<(u64, Edit)> {
-        self.verdicts(slots).filter_map(|(id, it)| Some((id, it.restriction()?))).collect()
     }
 
     pub(super) fn verdicts(

@@ -16,6 +16,7 @@ use tidecast_wire::ids::{ConsoleId, EdgeId, Name};
 use tidecast_wire::network_map::NetworkMap;
 use tidecast_wire::token::TokenKeys;
 
+use super::backlog::InForce;
 use super::edit::Edit;
 use super::lists::RestOfList;
 use super::memory::SpareMemory;
@@ -95,7 +96,7 @@ pub struct Entry {
     pub body: Body,
 }
 
-/// What may follow an [`Entry`] under the same seal. It changes nothing that an edge serves by, so a build that does not know it skips it.
+/// What may follow an [`Entry`] under the same seal. It changes no confirmed catalogue, so a build that does not know it skips it.
 #[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]
 pub struct Appendix {
@@ -118,6 +119,8 @@ pub struct Appendix {
     /// The time of day of a `Start`, in milliseconds since 1970, if the edges' clocks agreed on it.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub started_at: Option<u64>,
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub in_force: InForce,
 }
 
 /// Consoles that an entry's edits named, and left revoked or not as they were.

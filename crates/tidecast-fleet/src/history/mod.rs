@@ -1,11 +1,14 @@
 //! The fleet's history: one chain of sealed entries, and the state that it leads to. Nothing here does I/O.
 
+pub mod backlog;
 mod builds;
 pub mod chain;
 pub mod command;
 pub mod edit;
 mod embargoes;
 pub mod entry;
+#[cfg(test)]
+mod fixture;
 mod guard;
 pub mod lists;
 pub mod memory;

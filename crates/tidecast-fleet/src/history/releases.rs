@@ -4,7 +4,7 @@ use tidecast_wire::catalogue::{Branch, Catalogue, HELD};
 use tidecast_wire::ids::Name;
 
 use super::edit::Edit;
-use super::embargoes::Embargoes;
+use super::state::State;
 
 /// What the leader decides by.
 #[derive(Clone, Copy)]
@@ -13,7 +13,8 @@ pub(super) struct Builds<'a> {
     pub committed: &'a Catalogue,
     /// What consoles get, which lacks the grants that wait for the archive.
     pub served: &'a Catalogue,
-    pub embargoes: &'a Embargoes,
+    /// All else that is committed.
+    pub state: &'a State,
 }
 
 impl Builds<'_> {
@@ -21,12 +22,13 @@ impl Builds<'_> {
     pub fn set_branch(&self, name: Name, asked: Option<Branch>, now: u64) -> Edit {
         let branches = &self.committed.branches;
         let old = branches.get(&name).cloned().unwrap_or_default().settled(now);
+        let others = branches.iter().filter(|it| *it.0 != name);
         let branch = asked.map(|asked| {
             let mut branch = Branch { next: None, ..old.clone() };
             let Some(next) = asked.last_move() else { return branch };
             // A build that it names and players can't have is no build to stay on, or to go back to.
             branch.builds.pop_if(|last| match *last == next.build {
-                true => self.is_unreleased(last, now),
+                true => self.may_retime(last, others.clone(), now),
                 false => next.at <= now && release_time(self.committed, last) > Some(now),
             });
             branch.with_move(next, now)
@@ -40,9 +42,10 @@ impl Builds<'_> {
         let recalled = old.builds.iter().filter(|it| is_dropped(it) && is_due(it));
         let times = (target.iter().map(|to| (&to.build, to.at.max(now))))
             .chain(called_off.chain(recalled).map(|build| (build, HELD)));
-        let others = branches.iter().filter(|it| *it.0 != name);
-        let releases =
-            times.flat_map(|(build, at)| self.releases(build, at, others.clone(), now)).collect();
+        let all = others.clone().chain(branch.iter().map(|it| (&name, it)));
+        let releases = (times.filter(|(build, _)| self.may_retime(build, all.clone(), now)))
+            .flat_map(|(build, at)| self.releases(build, at, others.clone(), now))
+            .collect();
         Edit::SetBranch { name, branch, now, releases }
     }
 
@@ -55,17 +58,33 @@ impl Builds<'_> {
         other_branches: impl Iterator<Item = (&'a Name, &'a Branch)>,
         now: u64,
     ) -> Vec<(Name, u64)> {
-        let present = release_time(self.committed, build);
-        let Some(present) = present.filter(|_| self.is_unreleased(build, now)) else {
-            return Vec::new();
-        };
+        let Some(present) = release_time(self.committed, build) else { return Vec::new() };
         let by_others = other_branches.filter_map(|(name, branch)| {
-            Some(branch.arrival(build, now)?.max(self.embargoes.until(build, name)))
+            Some(branch.arrival(build, now)?.max(self.state.embargoes.until(build, name)))
         });
         let time = at.min(present.max(by_others.min().unwrap_or(HELD)));
         let time = if time <= now { time.min(present) } else { time };
         let parts = self.committed.parts(build).filter(|it| !self.committed.is_open(build, it.1));
         [build].into_iter().chain(parts.map(|it| it.0)).map(|name| (name.clone(), time)).collect()
+    }
+
+    /// Whether a move may give a build another time. One that has come can be taken back only while it waits for
+    /// the archive, if it came from a move, and if none of these branches has made one there that still stands.
+    pub fn may_retime<'a>(
+        &self,
+        build: &Name,
+        mut branches: impl Iterator<Item = (&'a Name, &'a Branch)>,
+        now: u64,
+    ) -> bool {
+        let has_released = |(name, branch): (&Name, &Branch)| {
+            let target = self.state.targets.get(&(name.clone(), build.clone()));
+            branch.clone().settled(now).builds.contains(build)
+                && target.is_some_and(|(_, at)| self.state.embargoes.until(build, name).max(*at) <= now)
+        };
+        release_time(self.committed, build) > Some(now)
+            || self.is_unreleased(build, now)
+                && self.state.is_timed_by_a_move(build)
+                && !branches.any(has_released)
     }
 
     /// Whether a build's time is still to come, or its release or its publish still waits for the archive.

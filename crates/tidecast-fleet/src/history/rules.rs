@@ -20,7 +20,7 @@ impl State {
         seen: u64,
         served: &Catalogue,
     ) -> Result<Vec<Edit>, Rejection> {
-        let builds = Builds { committed: &self.catalogue, served, embargoes: &self.embargoes };
+        let builds = Builds { committed: &self.catalogue, served, state: self };
         let is_newer = |it: &Subject| self.guard.last(it).any > seen;
         let edit = match edit {
             Edit::Publish(name, title) => {

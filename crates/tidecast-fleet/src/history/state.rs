@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use immutable_chunkmap::map::MapS;
+use immutable_chunkmap::set::SetS;
 use tidecast_trust::Revocations;
 use tidecast_wire::catalogue::{Catalogue, Title};
 use tidecast_wire::ids::{EdgeId, Name};
@@ -48,6 +49,8 @@ pub struct State {
     rollbacks: MapS<Name, u64>,
     /// For a branch and a build, the slot and the time of the last move there that has not been called off.
     pub(super) targets: MapS<(Name, Name), (u64, u64)>,
+    /// The builds that have their release times from a branch's move.
+    timed_by_moves: SetS<Name>,
     /// The slot of each title's last [missed](Self::miss) withdrawal, and that of its last such embargo, with the end of it.
     pub(super) missed_withdrawals: MapS<Name, u64>,
     pub(super) missed_embargoes: MapS<Name, (u64, u64)>,
@@ -121,6 +124,7 @@ impl State {
                 self.changes += 1;
                 self.guard.note(edit, slot, Some(&self.catalogue));
                 self.note_move(edit, slot);
+                self.note_time(edit);
                 self.embargoes.note(edit, &self.catalogue);
                 self.make(edit);
             }
@@ -161,17 +165,6 @@ impl State {
                 releases.iter().for_each(|(title, at)| self.put_off(title, *at));
             }
             ban => self.make(ban),
-        }
-    }
-
-    /// The same for an edit that waits for the archive. A rollback then counts too, since the archive may take
-    /// the move that it undoes long before it.
-    pub(crate) fn anticipate(&mut self, restriction: &Edit) {
-        self.restrict(restriction);
-        if let Edit::SetBranch { name, branch: Some(new), now, .. } = restriction
-            && let Some(old) = self.catalogue().branches.get_mut(name)
-        {
-            old.go_back_with(new, *now);
         }
     }
 
@@ -270,11 +263,37 @@ impl State {
         }
     }
 
+    /// Whether a branch's move gave a build its release time, so that taking the move back can take that back too.
+    pub fn is_timed_by_a_move(&self, build: &Name) -> bool {
+        self.timed_by_moves.contains(build)
+    }
+
+    fn note_time(&mut self, edit: &Edit) {
+        match edit {
+            Edit::SetBranch { releases, .. } => {
+                let builds = releases.iter().map(|it| &it.0).filter(|it| !it.is_part());
+                builds.for_each(|build| _ = self.timed_by_moves.insert_cow(build.clone()));
+            }
+            Edit::Reschedule(build, _) => _ = self.timed_by_moves.remove_cow(build),
+            Edit::Publish(build, Title { release_at, .. })
+                if self.catalogue.titles.get(build).is_some_and(|it| it.release_at != *release_at) =>
+            {
+                // A hold gives it the time of the move that is coming.
+                let mut moves = self.catalogue.branches.values().filter_map(|it| it.next.as_ref());
+                match moves.any(|it| it.build == *build && Some(it.at) == *release_at) {
+                    true => self.timed_by_moves.insert_cow(build.clone()),
+                    false => self.timed_by_moves.remove_cow(build),
+                };
+            }
+            _ => {}
+        }
+    }
+
     fn put_off(&mut self, name: &Name, at: u64) {
         self.edit_title(name, |title| title.release_at = title.release_at.max(Some(at)));
     }
 
-    fn catalogue(&mut self) -> &mut Catalogue {
+    pub(super) fn catalogue(&mut self) -> &mut Catalogue {
         Arc::make_mut(&mut self.catalogue)
     }
 

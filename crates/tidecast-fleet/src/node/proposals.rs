@@ -12,6 +12,7 @@ use super::room::Growth;
 use super::state::Node;
 use crate::codec;
 use crate::error::Rejection;
+use crate::history::backlog::in_force;
 use crate::history::edit::Edit;
 use crate::history::entry::{Appendix, Body, Place, Verdict};
 use crate::history::state::State;
@@ -132,6 +133,7 @@ impl Node {
                 }
             }
         }
+        appendix.in_force = in_force(verdicts.iter().map(|it| &it.1), &served);
         (!verdicts.is_empty()).then_some((Body::Verdicts(verdicts), appendix))
     }
 

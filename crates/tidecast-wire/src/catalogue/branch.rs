@@ -56,15 +56,6 @@ impl Branch {
         }
     }
 
-    /// Goes back to the build that `other` names, if that is an earlier one of its own.
-    pub fn go_back_with(&mut self, other: &Self, now: u64) {
-        let kept = self.builds.iter().position(|build| Some(build) == other.current(now));
-        if let Some(kept) = kept.filter(|_| self.current(now) != other.current(now)) {
-            self.builds.truncate(kept + 1);
-            self.next.take_if(|next| next.at <= now);
-        }
-    }
-
     /// The same branch, with a move whose time has come among its builds.
     pub fn settled(mut self, now: u64) -> Self {
         if let Some(Move { build, .. }) = self.next.take_if(|next| next.at <= now) {
@@ -137,7 +128,10 @@ impl Catalogue {
     fn cover(&self, branch: &Name, name: &Name, now: u64) -> Option<Result<(), Refusal>> {
         let branch = self.branches.get(branch)?;
         let is_its_build = |build: &Name| build.as_str() == name.whole();
-        if branch.builds.iter().chain(branch.current(now)).any(is_its_build) {
+        // A rollback that was set for later has left its later builds in the list.
+        let current = branch.current(now);
+        let earlier = branch.builds.iter().take_while(|build| Some(*build) != current);
+        if earlier.chain(current).any(is_its_build) {
             return Some(Ok(()));
         }
         let next = branch.coming(now).filter(|next| name.is_part() && is_its_build(&next.build))?;
@@ -181,6 +175,15 @@ mod tests {
     fn a_rollback_forgets_the_later_builds_and_the_coming_move() {
         let branch = after(&[("a", 0), ("b", 0), ("c", 0), ("d", 99), ("b", 0)], 10);
         assert_eq!(branch, Branch { builds: vec![name("a"), name("b")], next: None });
+    }
+
+    #[test]
+    fn a_rollback_that_was_set_for_later_ends_the_cover_of_later_builds_at_its_time() {
+        let live = [name("live")];
+        let branches = [(name("live"), after(&[("a", 0), ("b", 0), ("a", 50)], 10))].into();
+        let catalogue = Catalogue { branches, ..Catalogue::default() };
+        let verdicts = [49, 50].map(|now| catalogue.check_covered(&live, &name("b"), now));
+        assert_eq!(verdicts, [Ok(()), Err(Refusal::NotEntitled)]);
     }
 
     #[test]

@@ -58,9 +58,7 @@ impl Served {
             self.confirmed = chain.state_at(agreed.confirmed, std::mem::take(&mut self.confirmed));
             self.restricted = self.confirmed.clone();
         }
-        for (_, edit) in chain.restrictions(self.restricted.head.slot + 1..=agreed.head.slot) {
-            self.restricted.anticipate(&edit);
-        }
+        chain.anticipate(self.restricted.head.slot + 1..=agreed.head.slot, &mut self.restricted);
         self.restricted.head = self.restricted.head.max(agreed.head);
         if host.breaks(Rule::GrantsWait) {
             self.restricted = chain.state().clone();

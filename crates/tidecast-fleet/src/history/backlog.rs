@@ -1,0 +1,94 @@
+//! What an edge serves while entries wait for the archive, which may take any first part of them.
+//!
+//! It starts from the confirmed state, and each waiting edit takes away what it can. So a branch comes to have a
+//! build only if the confirmed state and every later one have it there. It keeps one that a later state lacks only
+//! if it had that one when the edit was decided, and only until it can give the build that the edit names.
+
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+
+use tidecast_wire::catalogue::{Branch, Catalogue, HELD, Move};
+use tidecast_wire::ids::Name;
+
+use super::chain::Chain;
+use super::edit::Edit;
+use super::entry::{Body, Verdict};
+use super::state::State;
+
+/// The builds that edges served on each branch from which an entry drops any, when that entry was decided.
+///
+/// Once the archive has taken more, nothing else tells those from builds whose moves were taken back unseen.
+pub type InForce = BTreeMap<Name, Vec<Name>>;
+
+pub(crate) fn in_force<'a>(
+    verdicts: impl Iterator<Item = &'a Verdict>,
+    served: &Catalogue,
+) -> InForce {
+    let of = |verdict: &Verdict| {
+        let Verdict::Made(Edit::SetBranch { name, branch: Some(new), now, .. }) = verdict else {
+            return None;
+        };
+        let builds = served.branches.get(name)?.clone().settled(*now).builds;
+        let kept = |at| new.clone().settled(at).builds;
+        let is_dropped = |it: &Name| [*now, HELD].iter().any(|at| !kept(*at).contains(it));
+        builds.iter().any(is_dropped).then(|| (name.clone(), builds))
+    };
+    verdicts.filter_map(of).collect()
+}
+
+impl Chain {
+    /// Takes from `served` what the entries in these slots take away.
+    pub(crate) fn anticipate(&self, slots: RangeInclusive<u64>, served: &mut State) {
+        for (_, (body, appendix)) in self.opened(slots) {
+            if let Body::Verdicts(verdicts) = body {
+                verdicts.iter().for_each(|(_, it)| served.anticipate(it, &appendix.in_force));
+            }
+        }
+    }
+}
+
+impl State {
+    pub(super) fn anticipate(&mut self, verdict: &Verdict, in_force: &InForce) {
+        verdict.restriction().iter().for_each(|it| self.restrict(it));
+        let Verdict::Made(Edit::SetBranch { name, branch, now, .. }) = verdict else { return };
+        let Some(old) = self.catalogue.branches.get(name) else { return };
+        let had = in_force.get(name).map_or(&[][..], Vec::as_slice);
+        let left = branch.as_ref().map(|new| meanwhile(&self.catalogue, (old, new), had, *now));
+        self.catalogue().branches.insert(name.clone(), left.unwrap_or_default());
+    }
+}
+
+/// A branch while its change from `old` to `new` waits. It moves only among the builds that it has, and to each
+/// no sooner than players can get it.
+fn meanwhile(served: &Catalogue, (old, new): (&Branch, &Branch), had: &[Name], now: u64) -> Branch {
+    let out_at = |build: &Name| match served.titles.get(build) {
+        Some(index) if !index.withdrawn => index.release_at.unwrap_or(0),
+        _ => HELD,
+    };
+    // What is left of some builds at a time, and any move back that must wait for its build.
+    let left_at = |at: u64, mut builds: Vec<Name>| {
+        let kept = new.clone().settled(at).builds;
+        let back = builds.iter().position(|it| Some(it) == kept.last());
+        let late = back.map(|it| Move { build: builds[it].clone(), at: out_at(&builds[it]) });
+        let late = late.filter(|it| it.at > at);
+        let made = back.filter(|_| late.is_none());
+        builds.truncate(made.map_or(usize::MAX, |it| it + 1));
+        let is_put_off = |it: &Name| new.has(it) && out_at(it) > at;
+        builds.retain(|it| kept.contains(it) || made.is_none() && had.contains(it) && !is_put_off(it));
+        let late = late.filter(|it| it.at < HELD && builds.last() != Some(&it.build));
+        (builds, late)
+    };
+    let old = old.clone().settled(now);
+    let (builds, late) = left_at(now, old.builds.clone());
+    let coming = new.coming(now).and_then(|next| {
+        let usable = old.builds.iter().filter(|it| builds.contains(it) || **it == next.build);
+        let (then, late) = left_at(next.at, usable.cloned().collect());
+        let turn = then.last().filter(|it| builds.last() != Some(it));
+        turn.map(|it| Move { build: it.clone(), at: next.at }).or(late)
+    });
+    let confirmed = old.next.filter(|it| new.clone().settled(HELD).has(&it.build));
+    Branch { builds, next: coming.into_iter().chain(late).min_by_key(|it| it.at).or(confirmed) }
+}
+
+#[cfg(test)]
+mod tests;
