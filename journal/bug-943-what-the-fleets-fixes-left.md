@@ -1,6 +1,6 @@
 # Bugs 943 to 949: what the fixes to rollbacks, detours and moves left open
 
-**Found by** two new testers of those fixes, at fe75866c. No fix has been tried, and the causes were only read. Each has a script in `tests/known-issues/history/`, which the README names.
+**Found by** two new testers of those fixes, at fe75866c. Bugs 943 to 945 are [mended](bug-1000-one-rule-for-a-backlog.md). For the others, no fix had been tried, and the causes were only read. Each has a script in `tests/known-issues/history/`, which the README names.
 
 | Bug | How it shows | Cause | New |
 |---|---|---|---|

@@ -93,7 +93,7 @@ pub fn first_titles(held: impl Iterator<Item = Name>) -> BTreeMap<Name, Arc<Titl
 }
 
 fn set_branch(next: Option<Move>) -> Edit {
-    let branch = Some(Branch { builds: Vec::new(), next });
+    let branch = Some(Branch::new(Vec::new(), next));
     Edit::SetBranch { name: name("live"), branch, now: 0, releases: Vec::new() }
 }
 

@@ -13,6 +13,9 @@ use tidecast_wire::ids::Name;
 use crate::titles::{Release, seconds};
 use crate::{FleetOption, note, print_json, print_table, say};
 
+/// The time at which to read a branch that an edge has listed. It has made every move that was due by its own clock.
+const AS_LISTED: u64 = 0;
+
 #[derive(Subcommand)]
 pub enum Branches {
     /// Move a branch to a build, now or at a set time. A build that is held is released then
@@ -104,9 +107,9 @@ impl OneBranch {
     /// This is the one relative command, so it names its target whenever its outcome is open.
     fn go_back(&self, client: &Client) -> Result<()> {
         let (branches, rolling_back) = client.committed_branches()?;
-        let builds = &branches.get(&self.name).context("no branch has that name")?.builds;
+        let branch = branches.get(&self.name).context("no branch has that name")?;
         let is_repeat = rolling_back.contains(&self.name);
-        let target = builds.iter().nth_back(usize::from(!is_repeat));
+        let target = branch.builds(AS_LISTED).nth_back(usize::from(!is_repeat));
         let build = target.context("it has no earlier build")?.clone();
         let index = client.committed_titles(Some(&build))?.into_iter().find(|it| it.name == build);
         // The edge that released it a moment ago may be slightly ahead of the one that answers.
@@ -145,7 +148,7 @@ impl OneBranch {
         match changed.with_context(|| format!("can't change the branch {name}"))? {
             Some(branch) => {
                 if let Some(next) =
-                    branch.next.as_ref().filter(|it| branch.builds.last() == Some(&it.build))
+                    branch.next.as_ref().filter(|it| branch.current(AS_LISTED) == Some(&it.build))
                 {
                     note!(
                         "Warning: players have {} already, so this puts nothing off. To stop them, \
@@ -163,7 +166,7 @@ impl OneBranch {
 /// Says what the withdrawal of `build` means for the branches that had it `before`.
 pub fn report_withdrawal(client: &Client, build: &Name, mut before: BTreeMap<Name, Branch>) {
     let awaits = |branch: &Branch| branch.next.as_ref().is_some_and(|next| next.build == *build);
-    let is_hit = |branch: &Branch| awaits(branch) || branch.builds.last() == Some(build);
+    let is_hit = |branch: &Branch| awaits(branch) || branch.current(AS_LISTED) == Some(build);
     before.retain(|_, branch| is_hit(branch));
     if before.is_empty() {
         return;
@@ -194,7 +197,7 @@ pub fn report_postponement(client: &Client, build: &Name, time: u64) {
 }
 
 fn describe(branch: &Branch) -> String {
-    let current = branch.builds.last().map_or("empty", Name::as_str);
+    let current = branch.current(AS_LISTED).map_or("empty", Name::as_str);
     let Some(Move { build, at }) = &branch.next else { return current.into() };
     let time = Timestamp::from_second(*at as i64).unwrap_or(Timestamp::MAX);
     format!("{current}, and {build} from {time}")

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Bug 723 remains if the mistaken move is taken back by `branch remove`.
+"""A branch that was removed gives nothing, though the archive has only its move. It must pass.
 
 1. game-2 is out on a private beta. The archive's disk fills. A new branch, demo, is set to game-2 by mistake,
    and removed. Other changes come between the two. (CONTROL=1 gives the archive room for all of them.)

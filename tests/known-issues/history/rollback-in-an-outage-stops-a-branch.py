@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A rollback is served at once though its build is not, so a live branch gives nothing for the whole outage.
+"""A rollback to a build that is not served yet does not stop a live branch. It must pass.
 
 1. Live went from game-1 to game-2, and game-1 was withdrawn. (CONTROL=1 leaves the withdrawal out.)
 2. The archive's disk fills. Publish game-1 again, and roll live back. Both exit 3.

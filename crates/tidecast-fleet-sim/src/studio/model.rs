@@ -69,7 +69,8 @@ impl Model {
             |model: &Self, build: usize| model.builds[build].release_at > now || is_pending(build);
         // No move takes back a release that another command made.
         let may_retime = |model: &Self, build: usize| {
-            model.builds[build].release_at > now || is_pending(build) && model.builds[build].is_by_move
+            model.builds[build].release_at > now
+                || is_pending(build) && model.builds[build].is_by_move
         };
         match wish {
             Wish::AddPatch { .. } => {}
@@ -95,13 +96,15 @@ impl Model {
                 }
             }
             Wish::Remove { branch } => {
-                let (before, old) = (self.clone(), std::mem::take(&mut self.branches[branch]).settled(now));
+                let (before, old) =
+                    (self.clone(), std::mem::take(&mut self.branches[branch]).settled(now));
                 let left = old.builds.into_iter().filter(|it| before.builds[*it].release_at <= now);
                 let touched = left.chain(old.next.map(|next| next.0));
                 touched.filter(|it| may_retime(&before, *it)).for_each(|it| self.hold(it, now));
             }
             Wish::Move { branch, build, at } => {
-                let (before, old) = (self.clone(), std::mem::take(&mut self.branches[branch]).settled(now));
+                let (before, old) =
+                    (self.clone(), std::mem::take(&mut self.branches[branch]).settled(now));
                 let is_put_off = |build: usize| before.builds[build].release_at > now;
                 let mut new =
                     Branch { builds: old.builds.clone(), next: (at > now).then_some((build, at)) };

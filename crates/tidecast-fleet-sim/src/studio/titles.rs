@@ -44,13 +44,14 @@ pub fn model_of(state: &State) -> Model {
         |name: &Name| (0..BUILDS).find(|it| index(*it) == *name).expect("it is the studio's");
     let build = |build| {
         let title = &catalogue.titles[&index(build)];
-        let (release_at, is_by_move) = (title.release_at.unwrap_or(0), state.is_timed_by_a_move(&index(build)));
+        let (release_at, is_by_move) =
+            (title.release_at.unwrap_or(0), state.is_timed_by_a_move(&index(build)));
         Build { withdrawn: title.withdrawn, release_at, is_by_move }
     };
     let branch = |branch| {
-        let catalogue::Branch { builds, next } = catalogue.branches.get(&branch_name(branch))?;
-        let next = next.as_ref().map(|next| (number(&next.build), next.at));
-        Some(Branch { builds: builds.iter().map(number).collect(), next })
+        let branch = catalogue.branches.get(&branch_name(branch))?;
+        let next = branch.next.as_ref().map(|next| (number(&next.build), next.at));
+        Some(Branch { builds: branch.builds(0).map(number).collect(), next })
     };
     Model {
         builds: from_fn(build),
@@ -73,7 +74,9 @@ pub fn stray_part(catalogue: &Catalogue) -> Option<Name> {
 /// The build that a branch gives, if that is out.
 #[cfg(test)]
 pub fn given(catalogue: &Catalogue, branch: usize, now: u64) -> Option<Name> {
-    let is_out = |it: &Name| catalogue.titles.get(it).is_some_and(|it| !it.withdrawn && it.release_at <= Some(now));
+    let is_out = |it: &Name| {
+        catalogue.titles.get(it).is_some_and(|it| !it.withdrawn && it.release_at <= Some(now))
+    };
     catalogue.through_branch(&branch_name(branch), now).filter(is_out)
 }
 

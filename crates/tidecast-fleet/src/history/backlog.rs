@@ -28,10 +28,11 @@ pub(crate) fn in_force<'a>(
         let Verdict::Made(Edit::SetBranch { name, branch: Some(new), now, .. }) = verdict else {
             return None;
         };
-        let builds = served.branches.get(name)?.clone().settled(*now).builds;
-        let kept = |at| new.clone().settled(at).builds;
-        let is_dropped = |it: &Name| [*now, HELD].iter().any(|at| !kept(*at).contains(it));
-        builds.iter().any(is_dropped).then(|| (name.clone(), builds))
+        let old = served.branches.get(name)?;
+        let is_dropped = |it: &Name| !new.has(it, *now) || !new.has(it, HELD);
+        old.builds(*now)
+            .any(is_dropped)
+            .then(|| (name.clone(), old.builds(*now).cloned().collect()))
     };
     verdicts.filter_map(of).collect()
 }
@@ -67,27 +68,26 @@ fn meanwhile(served: &Catalogue, (old, new): (&Branch, &Branch), had: &[Name], n
     };
     // What is left of some builds at a time, and any move back that must wait for its build.
     let left_at = |at: u64, mut builds: Vec<Name>| {
-        let kept = new.clone().settled(at).builds;
-        let back = builds.iter().position(|it| Some(it) == kept.last());
+        let back = builds.iter().position(|it| Some(it) == new.current(at));
         let late = back.map(|it| Move { build: builds[it].clone(), at: out_at(&builds[it]) });
         let late = late.filter(|it| it.at > at);
         let made = back.filter(|_| late.is_none());
         builds.truncate(made.map_or(usize::MAX, |it| it + 1));
-        let is_put_off = |it: &Name| new.has(it) && out_at(it) > at;
-        builds.retain(|it| kept.contains(it) || made.is_none() && had.contains(it) && !is_put_off(it));
+        let is_put_off = |it: &Name| new.ever_has(it) && out_at(it) > at;
+        builds
+            .retain(|it| new.has(it, at) || made.is_none() && had.contains(it) && !is_put_off(it));
         let late = late.filter(|it| it.at < HELD && builds.last() != Some(&it.build));
         (builds, late)
     };
-    let old = old.clone().settled(now);
-    let (builds, late) = left_at(now, old.builds.clone());
+    let (builds, late) = left_at(now, old.builds(now).cloned().collect());
     let coming = new.coming(now).and_then(|next| {
-        let usable = old.builds.iter().filter(|it| builds.contains(it) || **it == next.build);
+        let usable = old.builds(now).filter(|it| builds.contains(it) || **it == next.build);
         let (then, late) = left_at(next.at, usable.cloned().collect());
         let turn = then.last().filter(|it| builds.last() != Some(it));
         turn.map(|it| Move { build: it.clone(), at: next.at }).or(late)
     });
-    let confirmed = old.next.filter(|it| new.clone().settled(HELD).has(&it.build));
-    Branch { builds, next: coming.into_iter().chain(late).min_by_key(|it| it.at).or(confirmed) }
+    let confirmed = old.coming(now).filter(|it| new.has(&it.build, HELD)).cloned();
+    Branch::new(builds, coming.into_iter().chain(late).min_by_key(|it| it.at).or(confirmed))
 }
 
 #[cfg(test)]

@@ -41,7 +41,7 @@ impl Embargoes {
     }
 
     fn impose(&mut self, build: &Name, at: u64, catalogue: &Catalogue) {
-        for (branch, _) in catalogue.branches.iter().filter(|(_, it)| it.has(build)) {
+        for (branch, _) in catalogue.branches.iter().filter(|(_, it)| it.ever_has(build)) {
             self.0.insert_cow((build.clone(), branch.clone()), at);
         }
     }

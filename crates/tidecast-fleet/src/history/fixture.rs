@@ -74,7 +74,9 @@ impl Fleet {
         }
         self.served = self.confirmed.clone();
         for (edits, in_force, _) in &self.backlog {
-            edits.iter().for_each(|it| self.served.anticipate(&Verdict::Made(it.clone()), in_force));
+            edits
+                .iter()
+                .for_each(|it| self.served.anticipate(&Verdict::Made(it.clone()), in_force));
         }
     }
 

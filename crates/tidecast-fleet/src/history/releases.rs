@@ -24,22 +24,22 @@ impl Builds<'_> {
         let old = branches.get(&name).cloned().unwrap_or_default().settled(now);
         let others = branches.iter().filter(|it| *it.0 != name);
         let branch = asked.map(|asked| {
-            let mut branch = Branch { next: None, ..old.clone() };
-            let Some(next) = asked.last_move() else { return branch };
+            let mut builds = Vec::from_iter(old.builds(now).cloned());
+            let Some(next) = asked.last_move() else { return Branch::new(builds, None) };
             // A build that it names and players can't have is no build to stay on, or to go back to.
-            branch.builds.pop_if(|last| match *last == next.build {
+            builds.pop_if(|last| match *last == next.build {
                 true => self.may_retime(last, others.clone(), now),
                 false => next.at <= now && release_time(self.committed, last) > Some(now),
             });
-            branch.with_move(next, now)
+            Branch::new(builds, None).with_move(next, now)
         });
         let target = branch.as_ref().and_then(Branch::last_move);
         let called_off = old.next.iter().map(|next| &next.build);
         let called_off = called_off.filter(|it| target.as_ref().is_none_or(|to| to.build != **it));
         // A launch that waits for the archive is called off too, if the branch turns back from it.
         let is_due = |it: &Name| release_time(self.committed, it) <= Some(now);
-        let is_dropped = |it: &Name| branch.as_ref().is_none_or(|branch| !branch.has(it));
-        let recalled = old.builds.iter().filter(|it| is_dropped(it) && is_due(it));
+        let is_dropped = |it: &Name| branch.as_ref().is_none_or(|branch| !branch.ever_has(it));
+        let recalled = old.builds(now).filter(|it| is_dropped(it) && is_due(it));
         let times = (target.iter().map(|to| (&to.build, to.at.max(now))))
             .chain(called_off.chain(recalled).map(|build| (build, HELD)));
         let all = others.clone().chain(branch.iter().map(|it| (&name, it)));
@@ -78,8 +78,9 @@ impl Builds<'_> {
     ) -> bool {
         let has_released = |(name, branch): (&Name, &Branch)| {
             let target = self.state.targets.get(&(name.clone(), build.clone()));
-            branch.clone().settled(now).builds.contains(build)
-                && target.is_some_and(|(_, at)| self.state.embargoes.until(build, name).max(*at) <= now)
+            branch.has(build, now)
+                && target
+                    .is_some_and(|(_, at)| self.state.embargoes.until(build, name).max(*at) <= now)
         };
         release_time(self.committed, build) > Some(now)
             || self.is_unreleased(build, now)

@@ -43,7 +43,7 @@ impl State {
     /// When a branch that has been sent to a title's build since `seen` comes to it. No older hold outlasts that.
     fn due_by_moves(&self, title: &Name, seen: u64) -> u64 {
         let build = whole(title);
-        let branches = self.catalogue.branches.iter().filter(|(_, branch)| branch.has(&build));
+        let branches = self.catalogue.branches.iter().filter(|(_, branch)| branch.ever_has(&build));
         let moves = branches.filter_map(|it| self.targets.get(&(it.0.clone(), build.clone())));
         moves.filter(|(slot, _)| *slot > seen).map(|(_, at)| *at).min().unwrap_or(HELD)
     }

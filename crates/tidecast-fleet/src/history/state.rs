@@ -256,7 +256,7 @@ impl State {
         }
         match branch.as_ref().and_then(|new| new.current(*now)) {
             Some(build) if old.current(*now) == Some(build) => {}
-            Some(build) if old.builds.contains(build) => {
+            Some(build) if old.has(build, *now) => {
                 _ = self.rollbacks.insert_cow(name.clone(), slot)
             }
             _ => _ = self.rollbacks.remove_cow(name),
@@ -276,7 +276,11 @@ impl State {
             }
             Edit::Reschedule(build, _) => _ = self.timed_by_moves.remove_cow(build),
             Edit::Publish(build, Title { release_at, .. })
-                if self.catalogue.titles.get(build).is_some_and(|it| it.release_at != *release_at) =>
+                if self
+                    .catalogue
+                    .titles
+                    .get(build)
+                    .is_some_and(|it| it.release_at != *release_at) =>
             {
                 // A hold gives it the time of the move that is coming.
                 let mut moves = self.catalogue.branches.values().filter_map(|it| it.next.as_ref());

@@ -284,7 +284,7 @@ impl TestShard {
 
     /// Has the branch `live` name a title and no other.
     pub fn set_live(&mut self, title: &str) {
-        let branch = Branch { builds: vec![title.parse().unwrap()], next: None };
+        let branch = Branch::new(vec![title.parse().unwrap()], None);
         self.edge.catalogue.branches.insert("live".parse().unwrap(), branch);
     }
 

@@ -13,8 +13,8 @@ const HISTORY: usize = 32;
 /// A name for whichever build is current. Times are seconds since 1970.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Branch {
-    /// The builds that it has named, the oldest first, without those that were rolled back.
-    pub builds: Vec<Name>,
+    /// Its builds before `next`. That may have dropped some since, so they are read only at a time.
+    builds: Vec<Name>,
     /// A move that was set for later. It needs no further edit, so it stays here after its time.
     pub next: Option<Move>,
 }
@@ -29,10 +29,27 @@ pub struct Move {
 }
 
 impl Branch {
+    /// One that has these builds until its `next` move.
+    pub fn new(builds: Vec<Name>, next: Option<Move>) -> Self {
+        Self { builds, next }
+    }
+
+    /// The builds that it has named, the oldest first, without those that were rolled back.
+    pub fn builds(&self, now: u64) -> impl DoubleEndedIterator<Item = &Name> {
+        let made = self.next.as_ref().filter(|next| next.at <= now).map(|next| &next.build);
+        let end = self.builds.iter().take_while(|build| Some(*build) != made).count();
+        let start = (end + made.iter().len()).saturating_sub(HISTORY);
+        self.builds[start..end].iter().chain(made)
+    }
+
+    /// Whether it has named a build, and has not been rolled back from it.
+    pub fn has(&self, build: &Name, now: u64) -> bool {
+        self.builds(now).any(|it| it == build)
+    }
+
     /// The build that it names.
     pub fn current(&self, now: u64) -> Option<&Name> {
-        let made = self.next.as_ref().filter(|next| next.at <= now);
-        made.map(|made| &made.build).or(self.builds.last())
+        self.builds(now).next_back()
     }
 
     /// The move that is still to come.
@@ -57,14 +74,8 @@ impl Branch {
     }
 
     /// The same branch, with a move whose time has come among its builds.
-    pub fn settled(mut self, now: u64) -> Self {
-        if let Some(Move { build, .. }) = self.next.take_if(|next| next.at <= now) {
-            let before = self.builds.iter().take_while(|other| **other != build).count();
-            self.builds.truncate(before);
-            self.builds.push(build);
-            self.builds.drain(..self.builds.len().saturating_sub(HISTORY));
-        }
-        self
+    pub fn settled(&self, now: u64) -> Self {
+        Self::new(self.builds(now).cloned().collect(), self.coming(now).cloned())
     }
 
     /// The branch with this move, in place of any that is still to come.
@@ -77,8 +88,8 @@ impl Branch {
         self.next.clone().or_else(|| Some(Move { build: self.builds.last()?.clone(), at: 0 }))
     }
 
-    /// Whether it has named a build or is to, and has not been rolled back from it.
-    pub fn has(&self, build: &Name) -> bool {
+    /// Whether it has a build at any time, before its `next` move or after it.
+    pub fn ever_has(&self, build: &Name) -> bool {
         self.builds.contains(build) || self.next.as_ref().is_some_and(|next| next.build == *build)
     }
 }
@@ -128,10 +139,7 @@ impl Catalogue {
     fn cover(&self, branch: &Name, name: &Name, now: u64) -> Option<Result<(), Refusal>> {
         let branch = self.branches.get(branch)?;
         let is_its_build = |build: &Name| build.as_str() == name.whole();
-        // A rollback that was set for later has left its later builds in the list.
-        let current = branch.current(now);
-        let earlier = branch.builds.iter().take_while(|build| Some(*build) != current);
-        if earlier.chain(current).any(is_its_build) {
+        if branch.builds(now).any(is_its_build) {
             return Some(Ok(()));
         }
         let next = branch.coming(now).filter(|next| name.is_part() && is_its_build(&next.build))?;

@@ -50,6 +50,18 @@ fn a_rollback_that_was_set_for_later_is_made_on_time() {
 }
 
 #[test]
+fn a_move_to_a_build_that_a_timed_rollback_has_left_is_no_rollback() {
+    let mut fleet = Fleet::new();
+    fleet.publish("bad", &[1], None);
+    fleet.set("live", "bad", 0);
+    fleet.set("live", "old", SOON);
+    (fleet.is_archive_down, fleet.now) = (true, SOON);
+    fleet.set("live", "bad", 0);
+    assert_eq!(fleet.live(SOON), "old");
+    assert!(!fleet.committed.has_rolled_back_since(&name("live"), 0));
+}
+
+#[test]
 fn a_rollback_leaves_a_release_that_no_move_made() {
     for (first, later) in [(NOW, None), (HELD, Some(NOW))] {
         let mut fleet = Fleet::new();
@@ -151,12 +163,15 @@ fn breach(
     let moves = Vec::from_iter(stored.iter().map(|it| (*it)?.next.as_ref()));
     let is_called_off = moves.windows(2).any(|it| it[0].is_some() && it[0] != it[1]);
     let is_archived = |it: &Name| {
-        archived.covers.contains(it) || is_called_off && stored[0].is_some_and(|old| old.builds.contains(it))
+        archived.covers.contains(it)
+            || is_called_off && stored[0].is_some_and(|old| old.ever_has(it))
     };
-    let may_gain = |it: &Name| is_archived(it) && (committed.covers.contains(it) || ever.contains(it));
+    let may_gain =
+        |it: &Name| is_archived(it) && (committed.covers.contains(it) || ever.contains(it));
     let can_go = |it: &Name| served.covers.contains(it) && is_out(&shown, it, now);
     let is_kept = |it: &Name| {
-        is_out_in_all(it) && views.iter().all(|view| view.covers.contains(it) && view.gives.is_some())
+        is_out_in_all(it)
+            && views.iter().all(|view| view.covers.contains(it) && view.gives.is_some())
     };
     let has_stopped = before.gives.is_some() && served.gives.is_none();
     let first = &fleet.states().next()?.catalogue;
@@ -179,13 +194,21 @@ fn breach(
         ("no move stops a branch", has_stopped && matches!(step, Step::Move(..))),
         (
             "a branch gives a build if the archived one is never taken away",
-            served.gives.is_none() && !is_called_off && archived.gives.as_ref().is_some_and(is_kept),
+            served.gives.is_none()
+                && !is_called_off
+                && archived.gives.as_ref().is_some_and(is_kept),
         ),
         (
             "no confirmation stops a branch whose players had the archived build, but for a ban",
-            has_stopped && step == Step::ConfirmOne && !is_banned && archived.gives.as_ref().is_some_and(was_had),
+            has_stopped
+                && step == Step::ConfirmOne
+                && !is_banned
+                && archived.gives.as_ref().is_some_and(was_had),
         ),
-        ("with no backlog, the committed state is served", views.len() == 1 && served != *committed),
+        (
+            "with no backlog, the committed state is served",
+            views.len() == 1 && served != *committed,
+        ),
     ];
     breaches.into_iter().find(|(_, is_broken)| *is_broken).map(|it| it.0)
 }

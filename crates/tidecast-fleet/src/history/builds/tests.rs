@@ -232,7 +232,7 @@ fn a_branch_that_moves_on_forgets_a_build_that_was_put_off() {
     fleet.edit(Edit::Reschedule(name("new"), TOMORROW));
     fleet.now = SOON;
     fleet.set("live", "hotfix", 0);
-    assert_eq!(fleet.shown().branches[&name("live")].builds, ["old", "hotfix"].map(name));
+    assert!(fleet.shown().branches[&name("live")].builds(SOON).eq(&["old", "hotfix"].map(name)));
 }
 
 #[test]
@@ -287,7 +287,7 @@ fn a_move_that_was_taken_back_is_not_made_while_the_archive_has_only_the_move() 
         (fleet.is_archive_down, fleet.now) = (true, SOON);
         fleet.set("live", "old", 0);
         assert_eq!(fleet.live(SOON), "old");
-        assert!(!fleet.shown().branches[&name("live")].has(&name("new")));
+        assert!(!fleet.shown().branches[&name("live")].ever_has(&name("new")));
     }
 }
 
