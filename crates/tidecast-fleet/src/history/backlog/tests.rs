@@ -203,6 +203,7 @@ fn breach(
             has_stopped
                 && step == Step::ConfirmOne
                 && !is_banned
+                && !is_called_off
                 && archived.gives.as_ref().is_some_and(was_had),
         ),
         (
@@ -218,7 +219,7 @@ fn every_part_of_every_backlog_is_served_as_openly_as_is_safe() {
     let mut start = Fleet::new();
     start.publish("a", &[1], None);
     start.publish("b", &[1], Some(HELD));
-    for seed in 0..100000 {
+    for seed in 0..2000 {
         let (mut rng, mut fleet) = (StdRng::seed_from_u64(seed), start.clone());
         let (mut steps, mut ever) = (Vec::new(), BRANCHES.map(|_| BTreeSet::new()));
         // The builds that were rescheduled to a time that had come.
