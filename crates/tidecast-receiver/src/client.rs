@@ -201,6 +201,7 @@ impl Client {
         connections.dial(now, download);
         if self.streams.are_allowed {
             self.tunnels.run(now, connections, &mut self.streams);
+            download.note_tunnel(self.tunnels.doubts_udp);
         }
     }
 

@@ -4,6 +4,7 @@
 //! and act on every [`Output`] and [`Command`]. It outlives its connections: with none, it stays on its channels
 //! for as long as its keys last.
 
+mod complaints;
 mod dispatch;
 mod key_pass;
 mod last_report;
@@ -38,7 +39,7 @@ use tidecast_wire::code::{Decoded, Generation, ReceivedRow};
 use tidecast_wire::frame;
 use tidecast_wire::ids::{BlockIndex, Name};
 use tidecast_wire::layout::Layout;
-use tidecast_wire::message::{LEAST_ALLOWED_BPS, Message, Notice, Offer, Request, ToConsole};
+use tidecast_wire::message::{LEAST_ALLOWED_BPS, Message, Notice, Offer, ToConsole};
 use tidecast_wire::proof::ProvenBlock;
 use tidecast_wire::refusal::Refusal;
 use tidecast_wire::time::Time;
@@ -97,6 +98,7 @@ pub struct DownloadState {
     pub(crate) home_edge: Option<SocketAddr>,
     /// Whether it can get no place at an edge for now, and so no blocks.
     pub(crate) has_only_pass: bool,
+    is_tunnelled: bool,
     started: Time,
     last_run: Time,
     /// When the first channel packet since then came off the line.
@@ -143,6 +145,7 @@ impl DownloadState {
             is_ipv6: false,
             home_edge: None,
             has_only_pass: false,
+            is_tunnelled: false,
             started: now,
             last_run: now,
             batch_began: None,
@@ -539,18 +542,6 @@ impl DownloadState {
                 .chain(outbox.flush_at.filter(|at| *at > now))
                 .fold(now + LONGEST_SLEEP, Time::min),
         )
-    }
-
-    /// Chases the edge for a late block, or a new edge for its offer and keys, and returns when it may have to again.
-    fn complain(&mut self, now: Time) -> Option<Time> {
-        let (since, offered) = self.connection.filter(|_| self.release_wait.is_none())?;
-        let waited = self.waited(now);
-        let is_moving = self.transfer.as_ref().is_some_and(|t| t.membership.is_moving());
-        let (stall, is_new) = (&mut self.stall, !offered || is_moving);
-        if stall.complain(now, waited) || (is_new && stall.insist(now, since, waited)) {
-            self.outbox.commands.push_back(Command::Send(Message::Own(Request::Stalled(waited))));
-        }
-        (is_new || self.is_pressed(now)).then(|| now + self.stall.pace(now, waited))
     }
 
     fn refused(&mut self, now: Time, reason: Refusal, retry_after: Duration) {

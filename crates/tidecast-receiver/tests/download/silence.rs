@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tidecast_receiver::{Command, DownloadState, Event, Output, Settings, Turn};
 use tidecast_wire::block_set::BlockSet;
-use tidecast_wire::message::{Message, Notice, Release, Request};
+use tidecast_wire::message::{Message, Notice, Release, Request, TOO_LONG};
 use tidecast_wire::refusal::Refusal;
 
 use crate::{at, offer, refuse, settings};
@@ -84,6 +84,17 @@ fn an_unknown_title_is_refused_again_only_when_the_edge_has_answered_a_check() {
         }
     });
     assert_eq!(answered, (vec![0, 25_000, 50_000, 75_000], false));
+}
+
+#[test]
+fn in_a_tunnel_the_edge_owes_an_answer_while_7_s_are_left() {
+    let owed_from = |is_tunnelled| {
+        let mut console = Console::offered(settings());
+        console.download.note_tunnel(is_tunnelled);
+        console.run(0..10_000, mute);
+        console.first(|request| matches!(request, Request::Stalled(waited) if *waited >= TOO_LONG))
+    };
+    assert_eq!([owed_from(false), owed_from(true)], [Some(5500), Some(3000)]);
 }
 
 #[test]
