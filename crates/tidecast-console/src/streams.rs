@@ -1,7 +1,7 @@
 //! A client's TLS connections. Each has a thread, which connects, encrypts and decrypts.
 
 use std::collections::BTreeMap;
-use std::io::{self, BufRead, Write};
+use std::io::{self, BufRead, IoSlice, Write};
 use std::net::{SocketAddr, TcpStream};
 use std::os::fd::AsFd;
 use std::sync::mpsc::{self, Receiver, Sender, SyncSender, TryRecvError};
@@ -10,7 +10,7 @@ use std::{iter, thread};
 
 use rustix::io::Errno;
 use rustix::net::sockopt::set_tcp_user_timeout;
-use rustix::net::{AddressFamily, SocketFlags, SocketType};
+use rustix::net::{AddressFamily, SendFlags, SocketFlags, SocketType, sendmsg};
 use rustls::{ClientConfig, ClientConnection};
 use tidecast_net::Waker;
 use tidecast_receiver::{Client, StreamCommand, StreamId};
@@ -157,8 +157,8 @@ impl Pump {
                 }
                 has_request = true;
             };
-            while is_connected && has_request && tls.wants_write() {
-                tls.write_tls(&mut socket)?;
+            if is_connected && has_request {
+                write(&mut tls, &socket)?;
             }
             if ended == TryRecvError::Disconnected {
                 return Ok(());
@@ -198,6 +198,31 @@ fn begin_to_connect(to: SocketAddr) -> io::Result<TcpStream> {
     }
 }
 
+/// Sends all that waits.
+fn write(tls: &mut ClientConnection, socket: &TcpStream) -> io::Result<()> {
+    while tls.wants_write() {
+        tls.write_tls(&mut NoSignal(socket))?;
+    }
+    Ok(())
+}
+
+/// A `TcpStream`'s own vectored write raises SIGPIPE if the server has gone, which ends a program in C.
+struct NoSignal<'a>(&'a TcpStream);
+
+impl Write for NoSignal<'_> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.write_vectored(&[IoSlice::new(bytes)])
+    }
+
+    fn write_vectored(&mut self, parts: &[IoSlice<'_>]) -> io::Result<usize> {
+        Ok(sendmsg(self.0, parts, &mut Default::default(), SendFlags::empty())?)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
 /// Appends a batch of what is waiting.
 fn read(tls: &mut ClientConnection, socket: &mut TcpStream, out: &mut Vec<u8>) -> io::Result<()> {
     while out.len() < BATCH.0 {
@@ -214,4 +239,38 @@ fn read(tls: &mut ClientConnection, socket: &mut TcpStream, out: &mut Vec<u8>) -
         }
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::{Shutdown, TcpListener};
+
+    use super::*;
+
+    /// Rust ignores the signal, but one that is blocked still waits to be seen.
+    #[allow(unsafe_code, reason = "no library that we use wraps signal masks")]
+    fn raises_sigpipe(work: impl FnOnce()) -> bool {
+        // SAFETY: zeroes are an empty set, and each call is given that set alone.
+        unsafe {
+            let mut set: libc::sigset_t = std::mem::zeroed();
+            libc::sigaddset(&raw mut set, libc::SIGPIPE);
+            libc::pthread_sigmask(libc::SIG_BLOCK, &raw const set, std::ptr::null_mut());
+            work();
+            libc::sigpending(&raw mut set);
+            libc::sigismember(&raw const set, libc::SIGPIPE) == 1
+        }
+    }
+
+    #[test]
+    fn a_write_to_a_closed_connection_raises_no_signal() {
+        let server = TcpListener::bind("127.0.0.1:0").unwrap();
+        let socket = TcpStream::connect(server.local_addr().unwrap()).unwrap();
+        socket.shutdown(Shutdown::Write).unwrap();
+        let tls = ClientConfig::builder().with_root_certificates(rustls::RootCertStore::empty());
+        let name = "edge".try_into().unwrap();
+        let mut tls = ClientConnection::new(tls.with_no_client_auth().into(), name).unwrap();
+        assert!(!raises_sigpipe(|| {
+            assert_eq!(write(&mut tls, &socket).unwrap_err().kind(), io::ErrorKind::BrokenPipe);
+        }));
+    }
 }

@@ -138,7 +138,7 @@ pub enum Request {
     /// Sets how fast the edge may answer fetches, in bits a second.
     #[n(5)]
     Allow(#[n(0)] u64),
-    /// Says that no block has been proven for this long.
+    /// Says that no block has been proven for this long, with any time that an answer will lose in a tunnel.
     #[n(6)]
     Stalled(#[n(0)] Duration),
     /// Asks for the hash list.
