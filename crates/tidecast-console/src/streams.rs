@@ -215,7 +215,7 @@ impl Write for NoSignal<'_> {
     }
 
     fn write_vectored(&mut self, parts: &[IoSlice<'_>]) -> io::Result<usize> {
-        Ok(sendmsg(self.0, parts, &mut Default::default(), SendFlags::empty())?)
+        Ok(sendmsg(self.0, parts, &mut Default::default(), SendFlags::NOSIGNAL)?)
     }
 
     fn flush(&mut self) -> io::Result<()> {
@@ -266,7 +266,10 @@ mod tests {
         let server = TcpListener::bind("127.0.0.1:0").unwrap();
         let socket = TcpStream::connect(server.local_addr().unwrap()).unwrap();
         socket.shutdown(Shutdown::Write).unwrap();
-        let tls = ClientConfig::builder().with_root_certificates(rustls::RootCertStore::empty());
+        let provider = rustls::crypto::aws_lc_rs::default_provider();
+        let tls = ClientConfig::builder_with_provider(provider.into());
+        let tls = tls.with_safe_default_protocol_versions().unwrap();
+        let tls = tls.with_root_certificates(rustls::RootCertStore::empty());
         let name = "edge".try_into().unwrap();
         let mut tls = ClientConnection::new(tls.with_no_client_auth().into(), name).unwrap();
         assert!(!raises_sigpipe(|| {

@@ -75,10 +75,12 @@ impl StallTimer {
         self.waiting_since = now + span;
     }
 
-    /// A block that comes after a refusal ends the wait that it named, so silence counts from then.
+    /// A block that comes after a refusal ends the wait that it named, so silence and the next
+    /// complaint count from then.
     pub fn note_progress(&mut self, last_block: Time) {
         if std::mem::replace(&mut self.last_block, last_block) < last_block {
             self.waiting_since = self.waiting_since.min(last_block);
+            self.next = self.next.min(last_block);
         }
     }
 
@@ -135,5 +137,20 @@ impl StallTimer {
 
     fn silence(&self, now: Time, waited: Duration) -> Duration {
         waited.min(now - self.waiting_since)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_block_ends_the_time_for_which_a_refusal_put_off_complaints() {
+        let at = |seconds| Time(Duration::from_secs(seconds));
+        let mut timer = StallTimer::new(at(0));
+        timer.refused(at(20), Duration::from_secs(6));
+        assert!(!timer.is_due(at(25), Duration::from_secs(25)));
+        timer.note_progress(at(20));
+        assert!(timer.is_due(at(25), Duration::from_secs(5)));
     }
 }
