@@ -38,6 +38,7 @@ pub(super) struct GroupSocket {
     /// Each joined group's sources.
     pub(super) joined: BTreeMap<IpAddr, Vec<IpAddr>>,
     bound: SocketAddr,
+    interface: u32,
 }
 
 impl Groups {
@@ -118,8 +119,8 @@ impl Groups {
     }
 
     fn join_afresh(&mut self) {
-        // Closing a socket leaves its groups.
-        for GroupSocket { joined, bound, .. } in std::mem::take(&mut self.sockets) {
+        let groups = |socket: GroupSocket| (socket.joined.clone(), socket.bound);
+        for (joined, bound) in std::mem::take(&mut self.sockets).into_iter().map(groups) {
             for (group, sources) in joined {
                 let _as_if_the_network_ignored_it =
                     self.join(SocketAddr::new(group, bound.port()), &sources);
@@ -140,14 +141,14 @@ impl Groups {
             .sockets
             .iter_mut()
             .find(|s| s.bound == bound && s.joined.contains_key(&group.ip()));
-        if holder.is_some_and(|socket| socket.filter(self.interface, group.ip(), sources).is_ok()) {
+        if holder.is_some_and(|socket| socket.filter(group.ip(), sources).is_ok()) {
             return Ok(());
         }
         self.leave(group);
         // A socket takes 20 groups unless the system says otherwise, and only trying tells when it is full.
-        let (interface, count) = (self.interface, self.sockets.len());
+        let count = self.sockets.len();
         for index in Vec::from_iter((0..count).filter(|it| self.sockets[*it].bound == bound)) {
-            match self.watched(index, group.ip()).join(interface, group.ip(), sources) {
+            match self.watched(index, group.ip()).join(group.ip(), sources) {
                 Err(error)
                     if matches!(error.raw_os_error(), Some(libc::ENOBUFS | libc::ENOMEM)) => {}
                 outcome => return outcome,
@@ -156,10 +157,10 @@ impl Groups {
         if count == MAX_SOCKETS {
             return Err(io::Error::new(io::ErrorKind::QuotaExceeded, "too many groups are joined"));
         }
-        self.sockets.push(GroupSocket::bind(bound)?);
+        self.sockets.push(GroupSocket::bind(bound, self.interface)?);
         let socket = self.watched(count, group.ip());
         // If even an empty socket can't take every source, the first ones are still worth having.
-        let outcome = socket.filter(interface, group.ip(), sources);
+        let outcome = socket.filter(group.ip(), sources);
         if socket.joined[&group.ip()].is_empty() {
             self.sockets.pop();
             return outcome;
@@ -169,7 +170,7 @@ impl Groups {
 
     pub(super) fn leave(&mut self, group: SocketAddr) {
         for socket in self.sockets.iter_mut().filter(|socket| socket.bound.port() == group.port()) {
-            socket.leave(self.interface, group.ip());
+            socket.leave(group.ip());
         }
         self.sockets.retain(|socket| !socket.joined.is_empty());
         self.next_heartbeat = self.next_heartbeat.map(|_| Time::default());
@@ -177,43 +178,61 @@ impl Groups {
 }
 
 impl GroupSocket {
-    fn bind(bound: SocketAddr) -> io::Result<Self> {
+    fn bind(bound: SocketAddr, interface: u32) -> io::Result<Self> {
         let socket = udp::bind_for_groups(bound, SOCKET_BUFFER)?;
         let socket = udp::Inlet::with_room(socket, SOCKET_BUFFER);
-        Ok(Self { socket, joined: BTreeMap::new(), bound })
+        Ok(Self { socket, joined: BTreeMap::new(), bound, interface })
     }
 
     /// Joins for every source or for none.
-    fn join(&mut self, interface: u32, group: IpAddr, sources: &[IpAddr]) -> io::Result<()> {
-        self.filter(interface, group, sources).inspect_err(|_| self.leave(interface, group))
+    fn join(&mut self, group: IpAddr, sources: &[IpAddr]) -> io::Result<()> {
+        self.filter(group, sources).inspect_err(|_| self.leave(group))
     }
 
     /// Drops the group's other sources, which frees their room, and adds the missing ones in order.
-    fn filter(&mut self, interface: u32, group: IpAddr, sources: &[IpAddr]) -> io::Result<()> {
+    fn filter(&mut self, group: IpAddr, sources: &[IpAddr]) -> io::Result<()> {
         let joined = self.joined.entry(group).or_default();
         for source in joined.extract_if(.., |source| !sources.contains(source)) {
-            options::leave_source(&self.socket, interface, group, source)?;
+            options::leave_source(&self.socket, self.interface, group, source)?;
         }
         for source in sources {
             if !joined.contains(source) {
-                options::join_source(&self.socket, interface, group, *source)?;
+                options::join_source(&self.socket, self.interface, group, *source)?;
                 joined.push(*source);
             }
         }
         Ok(())
     }
 
-    fn leave(&mut self, interface: u32, group: IpAddr) {
+    fn leave(&mut self, group: IpAddr) {
         if self.joined.remove(&group).is_some() {
             // This fails only if the interface has gone, and the membership with it.
-            let _ = options::leave_group(&self.socket, interface, group);
+            let _ = options::leave_group(&self.socket, self.interface, group);
         }
+    }
+}
+
+/// Closing would not leave its groups while a child of `fork` has a copy of the socket.
+impl Drop for GroupSocket {
+    fn drop(&mut self) {
+        Vec::from_iter(self.joined.keys().copied()).into_iter().for_each(|group| self.leave(group));
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn groups_are_left_though_a_copy_of_their_socket_stays_open() {
+        let is_joined = || std::fs::read_to_string("/proc/net/igmp").unwrap().contains("E80908E8");
+        let mut groups = Groups::new(Some("lo"));
+        groups.join("232.8.9.232:0".parse().unwrap(), &["127.0.0.1".parse().unwrap()]).unwrap();
+        let _copy = groups.sockets[0].socket.as_fd().try_clone_to_owned().unwrap();
+        assert!(is_joined());
+        drop(groups);
+        assert!(!is_joined());
+    }
 
     /// A process that is stopped between a join and its next heartbeat would keep that group.
     #[test]
