@@ -43,7 +43,16 @@ pub struct Folder {
     synced: Option<Synced>,
     /// How many files have been proven.
     proofs: usize,
-    _lock: Option<File>,
+    _lock: Option<Lock>,
+}
+
+struct Lock(File);
+
+/// Closing would not unlock it while a child of `fork` has a copy.
+impl Drop for Lock {
+    fn drop(&mut self) {
+        let _ = self.0.unlock();
+    }
 }
 
 struct OpenFile {
@@ -75,7 +84,7 @@ impl Folder {
             TryLockError::Error(cause) => cant("lock", path.display())(cause),
         })?;
         copies::undo_unfinished(folder.parents.top()).map_err(cant("tidy", path.display()))?;
-        Ok(Self { _lock: Some(lock), ..folder })
+        Ok(Self { _lock: Some(Lock(lock)), ..folder })
     }
 
     fn at(path: PathBuf, parents: Parents) -> Self {
@@ -355,4 +364,19 @@ fn sync_one(file: File) -> io::Result<()> {
 
 fn or_top(path: &str) -> &str {
     if path.is_empty() { "." } else { path }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_folder_is_unlocked_though_a_copy_of_its_lock_stays_open() {
+        let place = tempfile::tempdir().unwrap();
+        let folder = Folder::lock(place.path()).unwrap();
+        let _copy = folder._lock.as_ref().unwrap().0.try_clone().unwrap();
+        assert!(matches!(Folder::lock(place.path()), Err(Error::Busy)));
+        drop(folder);
+        assert!(Folder::lock(place.path()).is_ok());
+    }
 }
