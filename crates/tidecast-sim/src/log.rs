@@ -22,7 +22,7 @@ use crate::{Disk, Sabotage, Scenario};
 
 /// How far behind the fleet's clock an edge's reading may be, as on paths that are slower one way.
 const CLOCK_ERROR: Duration = Duration::from_millis(30);
-/// When the fleet's first epoch begins. It is fixed, so that a change to cold starts does not shift every run.
+/// When the fleet's first epoch begins, less the scenario's phase. A change to cold starts thus shifts no run.
 const FIRST_EPOCH: Time = Time(START.0.saturating_add(Duration::from_millis(610)));
 
 pub(crate) struct Log {
@@ -101,6 +101,7 @@ impl Log {
         let all_serve = |it: &Cluster| it.running().all(|index| it.serves(index));
         cluster.run_until(Duration::from_secs(10), all_serve);
         let time = cluster.node(0).timing().fleet_time(cluster.now).expect("the fleet has formed");
+        cluster.run_for(scenario.phase);
         let offset = FIRST_EPOCH + time.0 - cluster.now;
         let formed = || cluster.store.contents().clone();
         let backup = scenario.lost_tail.map(|it| if it.has_start { founded } else { formed() });

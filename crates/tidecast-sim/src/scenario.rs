@@ -28,6 +28,8 @@ pub(crate) const BUSY: Duration = Duration::from_secs(25);
 pub struct Scenario {
     /// Decides every loss, secret and jitter.
     pub seed: u64,
+    /// How long the fleet has served before the run, which decides when in it keys change.
+    pub phase: Duration,
     /// Edges in the fleet.
     pub edges: usize,
     /// Each edge's limits.
@@ -159,6 +161,7 @@ impl Scenario {
             token_life: None,
             release: None,
             lost_tail: None,
+            phase: Duration::ZERO,
             https: false,
             has_old_versions: false,
             is_crowd: false,

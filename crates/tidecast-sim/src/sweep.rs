@@ -7,6 +7,7 @@ use std::time::Duration;
 use clap::ValueEnum;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
+use tidecast_wire::catalogue::EPOCH_LENGTH;
 
 use crate::{Breach, Meddling, Outcome, Scenario, Victim, in_parallel, run};
 
@@ -26,7 +27,9 @@ const TAPE: usize = 4096;
 pub enum Trial {
     /// Random faults and limits, and sometimes hostile members too.
     Faults,
-    /// The same, with 24 edges and fast lines. A seed takes seconds.
+    /// The same, begun at any time in a key epoch.
+    Phases,
+    /// The same as `faults`, with 24 edges and fast lines. A seed takes seconds.
     Large,
     /// The same as `faults`, with wanted ranges, tokens and wrong maps.
     Mixed,
@@ -55,6 +58,11 @@ impl Trial {
     pub fn run(self, seed: u64, trace: bool) -> Result<Outcome, Breach> {
         match self {
             Self::Faults => run(&Scenario::calm(seed).with_faults(), trace),
+            Self::Phases => {
+                let scenario = Scenario::calm(seed).with_faults();
+                let phase = EPOCH_LENGTH.mul_f64(scenario.generator("phase").random());
+                run(&Scenario { phase, ..scenario }, trace)
+            }
             Self::Large => run(&Scenario::large(seed).with_faults(), trace),
             Self::Mixed => run(&Scenario::calm(seed).with_faults().with_other_faults(), trace),
             Self::Waits => run(&Scenario::calm(seed).with_waits(), trace),

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tidecast_fabric::LineKind;
-use tidecast_sim::{Mode, Scenario, run};
+use tidecast_sim::{Fault, Mode, Scenario, Trouble, run};
 
 const LINE_BPS: u64 = 20_000_000;
 const PACKET_BITS: u64 = 8 * 1333;
@@ -39,4 +39,33 @@ fn the_start_of_a_download_does_not_overfill_a_steady_line() {
     assert!(policers.iter().all(|it| it.0 > 0.85 && it.1 < 0.11), "{policers:?}");
     let all = [&queues[..], &policers].concat();
     assert!(all.iter().all(|it| it.0 > 0.95 && it.1 < 0.003), "the start overfilled: {all:?}");
+}
+
+/// What a line of 24 Mbit/s with slow leaves carries, in copies of the title, if its edge is `late` so often at first.
+fn copies_from_a_late_edge(seed: u64, late: Duration) -> f64 {
+    let mut scenario = Scenario { seed, length: 48 << 20, ..Scenario::steady(1, 1) };
+    scenario.provider.slowest_line_bps = 10_000_000;
+    scenario.provider.fastest_line_bps = 200_000_000;
+    let [bucket, buffer, leave_delay] = [20, 20, 2000].map(Duration::from_millis);
+    let line = LineKind { bucket: Some(bucket), buffer, leave_delay, ..LineKind::default() };
+    (scenario.customers[0].rate_bps, scenario.customers[0].line) = (24_000_000, line);
+    let stall = |nth: u64| Fault {
+        at: Duration::from_millis(1000 + 5 * seed + 80 * nth),
+        lasts: late,
+        trouble: Trouble::FreezeEdges(vec![0]),
+    };
+    scenario.faults.extend((0..20).map(stall).filter(|_| !late.is_zero()));
+    let outcome = run(&scenario, false).unwrap();
+    outcome.lines[0].multicast_bytes as f64 / scenario.length as f64
+}
+
+/// A known issue. The console takes a sender's stall for its line's own queue or loss.
+#[test]
+#[should_panic(expected = "misjudged")]
+fn a_late_edge_does_not_make_a_console_misjudge_its_line() {
+    assert!(copies_from_a_late_edge(5, Duration::ZERO) < 1.25);
+    for seed in (5..16).chain(0..5) {
+        let copies = copies_from_a_late_edge(seed, Duration::from_millis(30));
+        assert!(copies < 1.25, "seed {seed} misjudged its line, which carried {copies} copies");
+    }
 }

@@ -17,6 +17,12 @@ fn the_promises_hold_under_random_faults() {
 }
 
 #[test]
+fn the_promises_hold_whenever_in_a_run_keys_change() {
+    let (_, failures) = sweep(Trial::Phases, 1000..1120, 2, false);
+    assert!(failures.is_empty(), "{}", failures.join("\n"));
+}
+
+#[test]
 fn the_promises_hold_on_a_full_fleet_with_fast_lines() {
     let (_, failures) = sweep(Trial::Large, 0..2, 2, false);
     assert!(failures.is_empty(), "{}", failures.join("\n"));
@@ -106,7 +112,8 @@ fn seeds_that_once_broke_a_promise_keep_them_all() {
         (Trial::Waits, 9001486),
         (Trial::Waits, 9100252),
     ];
-    let seeds = faults.map(|seed| (Trial::Faults, seed)).into_iter().chain(others);
+    let seeds = faults.into_iter().flat_map(|seed| [(Trial::Faults, seed), (Trial::Phases, seed)]);
+    let seeds = seeds.chain(others);
     let failures = seeds.flat_map(|(trial, seed)| sweep(trial, seed..seed + 1, 1, false).1);
     assert_eq!(Vec::from_iter(failures), [""; 0]);
 }
