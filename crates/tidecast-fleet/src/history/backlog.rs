@@ -4,7 +4,6 @@
 //! build only if the confirmed state and every later one have it there. It keeps one that a later state lacks only
 //! if it had that one when the edit was decided, and only until it can give the build that the edit names.
 
-use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
 use tidecast_wire::catalogue::{Branch, Catalogue, HELD, Move};
@@ -12,13 +11,8 @@ use tidecast_wire::ids::Name;
 
 use super::chain::Chain;
 use super::edit::Edit;
-use super::entry::{Body, Verdict};
+use super::entry::{Body, InForce, Verdict};
 use super::state::State;
-
-/// The builds that edges served on each branch from which an entry drops any, when that entry was decided.
-///
-/// Once the archive has taken more, nothing else tells those from builds whose moves were taken back unseen.
-pub type InForce = BTreeMap<Name, Vec<Name>>;
 
 pub(crate) fn in_force<'a>(
     verdicts: impl Iterator<Item = &'a Verdict>,

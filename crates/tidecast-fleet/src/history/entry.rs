@@ -16,7 +16,6 @@ use tidecast_wire::ids::{ConsoleId, EdgeId, Name};
 use tidecast_wire::network_map::NetworkMap;
 use tidecast_wire::token::TokenKeys;
 
-use super::backlog::InForce;
 use super::edit::Edit;
 use super::lists::RestOfList;
 use super::memory::SpareMemory;
@@ -122,6 +121,11 @@ pub struct Appendix {
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     pub in_force: InForce,
 }
+
+/// The builds that edges served on each branch from which an entry drops any, when that entry was decided.
+///
+/// Once the archive has taken more, nothing else tells those from builds whose moves were taken back unseen.
+pub type InForce = BTreeMap<Name, Vec<Name>>;
 
 /// Consoles that an entry's edits named, and left revoked or not as they were.
 #[derive(Debug, PartialEq, Serialize, Deserialize)]

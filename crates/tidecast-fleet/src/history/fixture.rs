@@ -5,10 +5,10 @@ use tidecast_wire::ids::{Name, ObjectId};
 use tidecast_wire::layout::Layout;
 use tidecast_wire::secret::Secret;
 
-use super::backlog::{InForce, in_force};
+use super::backlog::in_force;
 use super::command::Intent;
 use super::edit::Edit;
-use super::entry::Verdict;
+use super::entry::{InForce, Verdict};
 use super::state::State;
 use crate::error::Rejection;
 
