@@ -9,6 +9,7 @@ use tidecast_wire::catalogue::{Branch, Catalogue, Move, Plan, Title};
 use tidecast_wire::ids::{ConsoleId, Name, ObjectId};
 use tidecast_wire::layout::Layout;
 use tidecast_wire::secret::Secret;
+use tidecast_wire::token::{PublicKey, TokenKey, TokenKeys};
 
 /// The two release times that commands choose between. Both are still to come.
 const EARLY: u64 = 1000;
@@ -23,8 +24,14 @@ pub static ALL: LazyLock<Vec<Access>> = LazyLock::new(|| {
         Access::EarlyRelease(name("patch")),
         Access::EarlyMove(name("build")),
     ];
-    consoles.chain(titles).collect()
+    let keys = (0..TOKEN_KEYS).map(Access::TokenKey);
+    consoles.chain(titles).chain(keys).chain([1, 2].map(Access::Certificate)).collect()
 });
+
+const TOKEN_KEYS: u8 = 3;
+/// The lists that revoke the serial numbers 1 and 2. The first may shut an edge out.
+const REVOCATIONS: [&str; 2] =
+    [include_str!("revocations/edge.pem"), include_str!("revocations/superseded.pem")];
 
 pub static TITLE: LazyLock<Title> = LazyLock::new(|| {
     let layout = Layout::new(ObjectId([1; 32]), 1 << 20, 16).expect("it is a usual layout");
@@ -42,6 +49,10 @@ pub enum Access {
     EarlyRelease(Name),
     /// Nor is this build, which is released when a branch moves to it.
     EarlyMove(Name),
+    /// The token key with this number is trusted.
+    TokenKey(u8),
+    /// The certificate with this serial number is not revoked. Nothing undoes that.
+    Certificate(u8),
 }
 
 impl Access {
@@ -52,16 +63,27 @@ impl Access {
             Self::EarlyRelease(title) | Self::EarlyMove(title) => {
                 catalogue.titles.get(title).is_some_and(|it| it.release_at < Some(LATE))
             }
+            Self::TokenKey(nth) => catalogue
+                .token_keys
+                .as_ref()
+                .is_some_and(|it| it.contains_key(&token_key(*nth).id())),
+            Self::Certificate(serial) => !catalogue.revoked_serials.contains(&[*serial][..]),
         }
     }
 
-    /// The edit that opens it.
+    pub(crate) fn can_be_granted(&self) -> bool {
+        !matches!(self, Self::Certificate(_))
+    }
+
+    /// The edit that opens it. It panics for a certificate.
     pub fn grant(&self) -> Edit {
         match self.clone() {
             Self::Console(console) => Edit::Unrevoke(vec![console]),
             Self::Listing(title) => Edit::Publish(title, TITLE.clone()),
             Self::EarlyRelease(title) => Edit::Reschedule(title, EARLY),
             Self::EarlyMove(build) => set_branch(Some(Move { build, at: EARLY })),
+            Self::TokenKey(nth) => Edit::AddTokenKeys(vec![token_key(nth)]),
+            Self::Certificate(_) => panic!("a certificate is revoked for good"),
         }
     }
 
@@ -73,6 +95,10 @@ impl Access {
             // The move is put off, or called off.
             Self::EarlyMove(build) => {
                 set_branch(rng.random_bool(0.5).then_some(Move { build, at: LATE }))
+            }
+            Self::TokenKey(nth) => Edit::RemoveTokenKey(token_key(nth).id()),
+            Self::Certificate(serial) => {
+                Edit::RevokeCertificates(REVOCATIONS[usize::from(serial) - 1].into())
             }
         }
     }
@@ -90,6 +116,15 @@ pub fn first_titles(held: impl Iterator<Item = Name>) -> BTreeMap<Name, Arc<Titl
         .zip(0..)
         .map(title)
         .collect()
+}
+
+/// The token keys that a fleet starts with.
+pub fn first_token_keys() -> TokenKeys {
+    (0..TOKEN_KEYS).map(token_key).map(|key| (key.id(), key)).collect()
+}
+
+fn token_key(nth: u8) -> TokenKey {
+    PublicKey::EdDSA(vec![nth; 32]).into()
 }
 
 fn set_branch(next: Option<Move>) -> Edit {

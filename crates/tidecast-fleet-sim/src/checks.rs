@@ -1,20 +1,22 @@
 //! The fleet's promises, checked against what every edge would do for a console.
 
+use std::cell::LazyCell;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tidecast_fleet::node::Node;
-use tidecast_fleet::{Chain, Place, Position};
+use tidecast_fleet::node::{CLONES_STOP_WITHIN, Node};
+use tidecast_fleet::{Chain, Outcome, Place, Position, Standing};
+use tidecast_wire::catalogue::EPOCH_LENGTH;
 use tidecast_wire::time::Time;
 
 use crate::access::{ALL, Access};
 use crate::cluster::Cluster;
-use crate::machine::{Machine, NOTICE_JUMP};
+use crate::machine::Machine;
 
 /// No key is used for longer after its epoch was committed.
 const KEY_LIFE: Duration = Duration::from_secs(25);
-/// For how long a machine may go on as before when it wakes with stopped clocks.
-const WAKING: Duration = Duration::from_secs(2);
+/// For how long an image that no clock gives away may use the keys that it held. Its next epoch's mark shows it.
+const REPLAY: Duration = EPOCH_LENGTH.saturating_add(CLONES_STOP_WITHIN);
 
 /// A broken promise. Machines are named by their indexes.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -55,25 +57,45 @@ pub enum Breach {
 
 #[derive(Default)]
 pub struct Checks {
-    /// How long a clone, or an image that no clock gives away, may serve before it has read the archive.
-    pub grace: Duration,
     /// Every entry that any edge has held to be confirmed.
     history: Vec<Place>,
     /// When commands were told that entries are confirmed, by slot.
-    confirmed: BTreeMap<u64, Time>,
+    confirmed: BTreeMap<u64, Promise>,
     bans: BTreeMap<Access, Ban>,
     /// When each epoch was first shown, by its secret.
     committed: BTreeMap<[u8; 32], Time>,
     used: BTreeMap<u64, [u8; 32]>,
     /// The revocations whose commands wait for the lockout, and the first epoch that the others are locked out of.
-    locking_out: Vec<Position>,
+    locking_out: Vec<(Position, Promise)>,
     locked_out_from: u64,
-    misled: BTreeMap<usize, Time>,
 }
 
 struct Ban {
-    since: Time,
+    promise: Promise,
     entry: Place,
+}
+
+/// It binds the fleet that made it at once.
+#[derive(Clone, Copy)]
+struct Promise {
+    fleet: usize,
+    /// When it binds a clone of that fleet too. Only the archive can tell that of a change.
+    binds_all_from: Option<Time>,
+}
+
+impl Promise {
+    fn new(index: usize, clones_stop_in: Option<Duration>, cluster: &Cluster) -> Self {
+        let has_clones = cluster.machines.iter().any(|it| it.fleet > 0);
+        let wait = if has_clones { clones_stop_in } else { Some(Duration::ZERO) };
+        Self {
+            fleet: cluster.machines[index].fleet,
+            binds_all_from: wait.map(|it| cluster.now + it),
+        }
+    }
+
+    fn binds(self, machine: &Machine, now: Time) -> bool {
+        machine.fleet == self.fleet || self.binds_all_from.is_some_and(|from| now >= from)
+    }
 }
 
 impl Checks {
@@ -89,23 +111,50 @@ impl Checks {
         self.history.last().copied().unwrap_or_default()
     }
 
-    pub fn promise_entry(&mut self, slot: u64, now: Time) {
-        self.confirmed.entry(slot).or_insert(now);
+    /// A grant's command does not wait for clones to stop.
+    pub fn promise_entry(&mut self, slot: u64, index: usize, cluster: &Cluster) {
+        self.confirmed.entry(slot).or_insert(Promise::new(
+            index,
+            Some(CLONES_STOP_WITHIN),
+            cluster,
+        ));
     }
 
-    pub fn promise_ban(&mut self, access: Access, entry: Place, position: Position, now: Time) {
-        self.bans.insert(access, Ban { since: now, entry });
-        self.locking_out.push(position);
+    pub fn promise_ban(
+        &mut self,
+        access: Access,
+        entry: Place,
+        Outcome { standing, position }: Outcome,
+        index: usize,
+        cluster: &Cluster,
+    ) {
+        let returns_in = (standing == Standing::Confirmed).then_some(position.clones_stop_in);
+        let promise = Promise::new(index, returns_in, cluster);
+        self.bans.insert(access, Ban { promise, entry });
+        self.locking_out.push((position, promise));
     }
 
     pub fn release_ban(&mut self, access: &Access) {
         self.bans.remove(access);
     }
 
-    /// A ban that is not confirmed may not survive harm to disks.
-    pub fn excuse_unconfirmed_bans(&mut self) {
-        self.bans
-            .retain(|_, ban| self.history.get(ban.entry.slot as usize - 1) == Some(&ban.entry));
+    /// After harm to disks, voters that all lack a ban which is not confirmed may start without it.
+    pub fn excuse_bans_that_a_quorum_lacks(&mut self, cluster: &Cluster) {
+        let copies = LazyCell::new(|| {
+            let indexes = 0..cluster.machines.len();
+            Vec::from_iter(indexes.map(|index| cluster.node_from_disk(index).chain().clone()))
+        });
+        self.bans.retain(|_, Ban { entry, .. }| {
+            let lacks = |edge| {
+                let mut all = cluster.machines.iter().zip(&*copies);
+                all.any(|(machine, copy)| machine.edge == edge && !copy.contains(*entry))
+            };
+            let is_lost = |chain: &Chain| {
+                chain.head().slot > 0 && chain.state().members.voters.is_quorum(lacks)
+            };
+            self.history.get(entry.slot as usize - 1) == Some(entry)
+                || !copies.iter().chain([&cluster.archived()]).any(is_lost)
+        });
     }
 
     pub fn look(&mut self, cluster: &Cluster) -> Result<(), Breach> {
@@ -119,28 +168,21 @@ impl Checks {
                     now
                 });
             }
-            if self.misled_at(cluster, index).is_none_or(|at| now - at > WAKING + self.grace) {
-                self.check_keys(index, machine, now)?;
+            self.check_keys(index, machine, now)?;
+            if now > machine.unaware_until {
                 if machine.is_current(now) {
-                    self.check_admissions(index, node, now)?;
+                    self.check_admissions((index, machine), node, now)?;
                 }
-                let is_over =
-                    |it: &mut Position| node.timing().has_locked_out(*it, machine.clock(now));
-                let over = self.locking_out.extract_if(.., is_over).map(|it| it.next_epoch);
+                let is_over = |(position, promise): &mut (Position, Promise)| {
+                    promise.binds_all_from.is_some_and(|from| now >= from)
+                        && machine.fleet == promise.fleet
+                        && node.timing().has_locked_out(*position, machine.clock(now))
+                };
+                let over = self.locking_out.extract_if(.., is_over).map(|it| it.0.next_epoch);
                 self.locked_out_from = over.fold(self.locked_out_from, u64::max);
             }
         }
         Ok(())
-    }
-
-    /// When a machine last woke with stopped clocks, or followed a leader that had just done so.
-    fn misled_at(&mut self, cluster: &Cluster, index: usize) -> Option<Time> {
-        let has_just_woken =
-            |it: &&Machine| it.woke_at.is_some_and(|at| cluster.now - at <= NOTICE_JUMP);
-        let leads_it = |it: &&Machine| cluster.status(index).leader == Some(it.edge);
-        let leader = cluster.machines.iter().filter(has_just_woken).find(leads_it);
-        self.misled.extend(leader.and_then(|leader| Some((index, leader.woke_at?))));
-        self.misled.get(&index).copied().max(cluster.machines[index].woke_at)
     }
 
     fn check_history(&mut self, index: usize, node: &Node) -> Result<(), Breach> {
@@ -154,11 +196,16 @@ impl Checks {
         Ok(())
     }
 
-    fn check_admissions(&self, index: usize, node: &Node, now: Time) -> Result<(), Breach> {
+    fn check_admissions(
+        &self,
+        (index, machine): (usize, &Machine),
+        node: &Node,
+        now: Time,
+    ) -> Result<(), Breach> {
         let is_open = |access: &&Access| access.is_open(node.catalogue());
         let is_ungranted = |access: &&Access| !access.is_open(&node.confirmed().catalogue);
-        let promised = self.confirmed.iter().rev().find(|(_, since)| now - **since >= self.grace);
-        let banned = self.bans.iter().filter(|(_, ban)| now - ban.since >= self.grace);
+        let promised = self.confirmed.iter().rev().find(|(_, it)| it.binds(machine, now));
+        let banned = self.bans.iter().filter(|(_, ban)| ban.promise.binds(machine, now));
         if let Some((slot, _)) = promised.filter(|(slot, _)| **slot > node.confirmed().head.slot) {
             Err(Breach::LostChange(index, *slot))
         } else if let Some(access) = banned.map(|(access, _)| access).find(is_open) {
@@ -173,13 +220,13 @@ impl Checks {
     fn check_keys(&mut self, index: usize, machine: &Machine, now: Time) -> Result<(), Breach> {
         let Some(epoch) = machine.lease(now) else { return Ok(()) };
         let (sequence, secret) = (epoch.sequence, *epoch.secret.expose());
-        let is_image = !self.grace.is_zero() && machine.woke_at.is_some();
+        let is_image = machine.replays_from.is_some_and(|from| now - from <= REPLAY);
+        if now <= machine.unaware_until {
+            return Ok(());
+        }
         match self.used.insert(sequence, secret) {
             Some(earlier) if earlier != secret => Err(Breach::RepeatedEpoch(index, sequence)),
-            None if sequence < self.locked_out_from && self.grace.is_zero() => {
-                Err(Breach::LateLockout(index, sequence))
-            }
-            // An image replays the epochs that it held.
+            None if sequence < self.locked_out_from => Err(Breach::LateLockout(index, sequence)),
             _ if now - self.committed[&secret] > KEY_LIFE && !is_image => {
                 Err(Breach::OldKey(index, sequence))
             }

@@ -1,6 +1,6 @@
 //! The faults that a seed can draw, and what each does to a cluster.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -16,7 +16,7 @@ use crate::machine::{Disk, Machine};
 
 /// No machine is saved and restored in less.
 const YOUNGEST_IMAGE: Duration = Duration::from_secs(10);
-/// `continue-without` has ended by then.
+/// Each of the calls of `continue-without` has ended by then.
 const LONGEST_GOING_ON: Duration = Duration::from_secs(9);
 
 /// Something that goes wrong for a while, mostly on some machines that are drawn at random.
@@ -50,6 +50,8 @@ pub enum Fault {
     RemoveEdge,
     /// An operator turns machines off, has the rest go on without them, and later turns them on again.
     ContinueWithout,
+    /// Machines are cut off from the rest and from the archive, and then the rest go on without them.
+    LostSite,
     EmptyDisks,
     OldDisks,
     DamagedDisks,
@@ -84,6 +86,9 @@ impl Fault {
     }
 }
 
+/// Some machines, and the rest.
+type Victims = (Vec<usize>, Vec<usize>);
+
 /// A fault that has begun.
 pub struct Episode {
     pub fault: Fault,
@@ -107,7 +112,7 @@ impl Backup {
 impl Episode {
     pub fn begin(
         fault: Fault,
-        (victims, others): (Vec<usize>, Vec<usize>),
+        (victims, others): Victims,
         cluster: &mut Cluster,
         backups: &[Backup],
     ) -> Self {
@@ -117,6 +122,10 @@ impl Episode {
         let backup = backups.choose(&mut cluster.rng);
         match fault {
             Fault::Partition => cluster.network.cut(&victims, &others),
+            Fault::LostSite => {
+                cluster.network.cut(&victims, &others);
+                victims.iter().for_each(|it| cluster.machines[*it].reaches_archive = false);
+            }
             Fault::OneWayCut => cluster.network.cut_one_way(&victims, &others),
             Fault::Shatter => cluster.network.cut(&victims, &victims),
             Fault::BadNetwork => {
@@ -128,7 +137,7 @@ impl Episode {
                 cluster.archive_latency = Duration::from_secs_f64(cluster.rng.random())
             }
             Fault::ContinueWithout => {
-                lasts += LONGEST_GOING_ON;
+                lasts += LONGEST_GOING_ON * (1 + u32::from(cluster.folder.is_some()));
                 continue_without(&victims, cluster.now + lasts, cluster);
             }
             Fault::AddEdge | Fault::RemoveEdge => change_edges(fault, victims[0], cluster),
@@ -162,12 +171,19 @@ impl Episode {
         Self { fault, until: cluster.now + lasts, victims }
     }
 
+    /// The fault that follows at once, with its victims.
+    pub fn sequel(&self) -> Option<(Fault, Victims)> {
+        let victims = (self.victims.clone(), Vec::new());
+        (self.fault == Fault::LostSite).then_some((Fault::ContinueWithout, victims))
+    }
+
     pub fn end(self, cluster: &mut Cluster) {
         tracing::info!(at = ?cluster.now.0, "{:?} ends", self.fault);
         for victim in self.victims {
             let machine = &mut cluster.machines[victim];
             match self.fault {
-                Fault::Partition | Fault::OneWayCut | Fault::Shatter => {
+                Fault::Partition | Fault::OneWayCut | Fault::Shatter | Fault::LostSite => {
+                    machine.reaches_archive |= self.fault == Fault::LostSite;
                     cluster.network.cuts.retain(|(from, to)| ![from, to].contains(&&victim));
                 }
                 Fault::BadNetwork => {
@@ -200,8 +216,8 @@ impl Episode {
     }
 }
 
-/// Some machines, and the rest. Faults pick on the leader, since that is where they do most.
-pub fn draw_victims(fault: Fault, cluster: &mut Cluster) -> (Vec<usize>, Vec<usize>) {
+/// Faults pick on the leader, since that is where they do most.
+pub fn draw_victims(fault: Fault, cluster: &mut Cluster) -> Victims {
     let mut all = Vec::from_iter(0..cluster.machines.len());
     all.shuffle(&mut cluster.rng);
     let leader = cluster.leader().filter(|_| cluster.rng.random());
@@ -286,9 +302,9 @@ fn continue_without(victims: &[usize], until: Time, cluster: &mut Cluster) {
         cluster.stop(*victim);
         cluster.machines[*victim].off_until = cluster.machines[*victim].off_until.max(until);
     }
-    let call = Call::ContinueWithout(victims.iter().map(|it| cluster.machines[*it].edge).collect());
+    let edges = BTreeSet::from_iter(victims.iter().map(|it| cluster.machines[*it].edge));
     for index in Vec::from_iter(cluster.running()) {
-        cluster.begin(index, call.clone());
+        cluster.continue_without(index, edges.clone());
     }
 }
 

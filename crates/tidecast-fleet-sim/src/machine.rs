@@ -52,6 +52,10 @@ pub struct Machine {
     pub(crate) may_lose_time: bool,
     /// When it last woke with a clock that had stood still.
     pub(crate) woke_at: Option<Time>,
+    /// Until when it may go on as if it had not. Nothing that it has seen by then need show it.
+    pub(crate) unaware_until: Time,
+    /// When it was last rolled back with its memory, if no clock showed that.
+    pub(crate) replays_from: Option<Time>,
 }
 
 #[derive(Clone)]
@@ -107,6 +111,8 @@ impl Machine {
             paused_at: None,
             may_lose_time: false,
             woke_at: None,
+            replays_from: None,
+            unaware_until: Time::default(),
         }
     }
 
@@ -135,6 +141,8 @@ impl Machine {
 /// Collects what a node does in one turn.
 pub(crate) struct Turn<'a> {
     pub now: Time,
+    /// An image has no connection on which to answer the calls before this.
+    pub first_call: u64,
     pub time_of_day: Option<Duration>,
     pub rng: &'a mut SmallRng,
     pub broken: Option<Rule>,
@@ -181,7 +189,7 @@ impl Host for Turn<'_> {
     }
 
     fn answer(&mut self, call: u64, answer: Result<Answer, Error>) {
-        self.answers.insert(call, answer);
+        self.answers.extend((call >= self.first_call).then_some((call, answer)));
     }
 
     fn breaks(&self, rule: Rule) -> bool {

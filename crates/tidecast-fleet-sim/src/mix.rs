@@ -104,6 +104,7 @@ impl Kind {
                 Rollback,
                 ContinueWithout,
                 ContinueWithout,
+                LostSite,
             ],
             Self::HarmedArchive => {
                 &[OldArchive, OldArchive, OldArchive, LostArchive, MoveArchive, MoveArchive]

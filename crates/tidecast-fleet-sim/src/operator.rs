@@ -41,7 +41,7 @@ struct Command {
 impl Operators {
     pub fn begin_command(&mut self, cluster: &mut Cluster) {
         let access = ALL.choose(&mut cluster.rng).expect("there are some").clone();
-        let is_ban = cluster.rng.random_bool(0.6);
+        let is_ban = cluster.rng.random_bool(0.6) || !access.can_be_granted();
         self.commands.push(Command {
             edit: if is_ban { access.ban(&mut cluster.rng) } else { access.grant() },
             access,
@@ -94,13 +94,14 @@ impl Operators {
         command: &Command,
         index: usize,
         outcome: Outcome,
-        (cluster, checks): (&Cluster, &mut Checks),
+        (cluster, checks): (&mut Cluster, &mut Checks),
     ) {
         tracing::info!(at = ?cluster.now.0, index, ?command.access, command.is_ban, ?outcome);
         *self.outcomes.entry(outcome.standing).or_default() += 1;
         let (slot, is_confirmed) = (outcome.position.slot, outcome.standing == Standing::Confirmed);
-        if is_confirmed {
-            checks.promise_entry(slot, cluster.now);
+        match is_confirmed {
+            true => checks.promise_entry(slot, index, cluster),
+            false => cluster.keep_in_folder(index),
         }
         // Only a command that read the history after this one began may undo it.
         if command.is_ban
@@ -110,7 +111,7 @@ impl Operators {
             && let Some(entry) =
                 cluster.machines[index].running().and_then(|it| it.chain().place(slot))
         {
-            checks.promise_ban(command.access.clone(), entry, outcome.position, cluster.now);
+            checks.promise_ban(command.access.clone(), entry, outcome, index, cluster);
         }
     }
 }

@@ -25,8 +25,6 @@ pub struct Contents {
     pub late: Vec<(String, Bytes)>,
     /// How many bytes it has given out.
     pub bytes_read: usize,
-    /// The store that its mark names, with which it shares its round trips.
-    pub(crate) successor: Option<Arc<MemoryStore>>,
     round_trips: u32,
     /// The calls that end with the present round trip.
     waiting: Vec<Waker>,
@@ -51,11 +49,23 @@ impl MemoryStore {
 
     /// Runs a job on this store, and returns its round trips too. Calls that are made together share one.
     pub(crate) fn finish<T>(&self, job: impl Future<Output = T>) -> (T, u32) {
+        self.finish_among(&[], job)
+    }
+
+    /// The same for a job that may go on to other stores.
+    pub(crate) fn finish_among<T>(
+        &self,
+        others: &[Arc<Self>],
+        job: impl Future<Output = T>,
+    ) -> (T, u32) {
         let (mut job, mut round_trips) = (std::pin::pin!(job), 0);
         loop {
             match job.as_mut().now_or_never() {
                 Some(outcome) => return (outcome, round_trips),
-                None => round_trips += u32::from(self.end_round_trip()),
+                None => {
+                    let ended = others.iter().filter(|it| it.end_round_trip()).count();
+                    round_trips += u32::from(self.end_round_trip() || ended > 0);
+                }
             }
         }
     }
@@ -66,7 +76,7 @@ impl MemoryStore {
         let had_calls = !contents.waiting.is_empty();
         contents.round_trips += u32::from(had_calls);
         contents.waiting.drain(..).for_each(Waker::wake);
-        had_calls | contents.successor.as_ref().is_some_and(|it| it.end_round_trip())
+        had_calls
     }
 
     fn answer<'a, T: Send + 'a>(

@@ -10,7 +10,7 @@ use tidecast_fleet::node::{Rule, TICK};
 use tidecast_fleet::{Edge, Edit, Genesis, Members, Standing};
 use tidecast_wire::time::Time;
 
-use crate::access::first_titles;
+use crate::access::{first_titles, first_token_keys};
 use crate::checks::{Breach, Checks};
 use crate::cluster::{Cluster, edge};
 use crate::faults::{Backup, Episode, Fault, draw_victims};
@@ -25,8 +25,6 @@ const BACKUP_RATE: f64 = 0.005;
 const TROUBLED_FOR: Duration = Duration::from_secs(70);
 /// How soon a healed fleet must serve. An edge that has failed to found several groups waits up to 16 s more.
 const HEALS_WITHIN: Duration = Duration::from_secs(10 + 16);
-/// A clone reads the archive's next slot each second, and then makes a quorum read.
-const CLONE_GRACE: Duration = Duration::from_secs(3);
 
 /// What happened in runs that broke no promise.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -67,6 +65,8 @@ struct Trial {
     checks: Checks,
     limits: Limits,
     tally: Tally,
+    /// Whether the whole fleet has been copied with its memory, unnoticed.
+    has_copies: bool,
 }
 
 /// Plays a seed on nodes that keep every rule but `broken`.
@@ -97,6 +97,7 @@ impl Trial {
         let genesis = Genesis {
             members: Members::first((0..mix.edges).map(in_site)),
             titles: first_titles(first_names()),
+            token_keys: Some(first_token_keys().into()),
             ..Genesis::default()
         };
         let mut cluster = Cluster::new(rng.random(), genesis, Time(Duration::from_secs(1000)));
@@ -111,6 +112,7 @@ impl Trial {
             checks: Checks::default(),
             limits: Limits::default(),
             tally: Tally::default(),
+            has_copies: false,
         }
     }
 
@@ -124,7 +126,11 @@ impl Trial {
         while self.cluster.now < end {
             self.step()?;
             let (now, cluster) = (self.cluster.now, &mut self.cluster);
-            episodes.extract_if(.., |episode| episode.until <= now).for_each(|it| it.end(cluster));
+            let mut sequel = None;
+            for episode in episodes.extract_if(.., |episode| episode.until <= now) {
+                sequel = sequel.or(episode.sequel());
+                episode.end(cluster);
+            }
             if cluster.rng.random_bool(command_rate) {
                 self.operators.begin_command(cluster);
             }
@@ -132,11 +138,13 @@ impl Trial {
             if cluster.rng.random_bool(BACKUP_RATE) {
                 backups.push(Backup::of(cluster));
             }
-            if !cluster.rng.random_bool(fault_rate) {
+            if sequel.is_none() && !cluster.rng.random_bool(fault_rate) {
                 continue;
             }
-            let fault = *faults.choose(&mut cluster.rng).expect("each kind has some");
-            let victims = draw_victims(fault, cluster);
+            let (fault, victims) = sequel.unwrap_or_else(|| {
+                let fault = *faults.choose(&mut cluster.rng).expect("each kind has some");
+                (fault, draw_victims(fault, cluster))
+            });
             if self.kind == Kind::HarmedBoth
                 && !self.limits.allow(
                     fault,
@@ -150,14 +158,16 @@ impl Trial {
             }
             episodes.push(Episode::begin(fault, victims, cluster, &backups));
             self.tally.faults += 1;
-            if matches!(fault, Fault::CloneFleet | Fault::HiddenRollback) {
-                self.checks.grace = CLONE_GRACE;
-            }
+            self.has_copies |= matches!(fault, Fault::CloneFleet | Fault::HiddenRollback);
             if fault.harms_disks() {
-                // Two fleets go on taking bans that the other lacks, for as long as both run.
-                let until = if fault == Fault::CloneFleet { end } else { now };
-                self.operators.harmed_at = self.operators.harmed_at.max(Some(until));
-                self.checks.excuse_unconfirmed_bans();
+                self.operators.harmed_at = Some(now);
+            }
+            // The folder must make up for the disks that are given up, and a clone harms none.
+            let loses_copies = !matches!(fault, Fault::ContinueWithout | Fault::CloneFleet);
+            if fault.harms_disks() && loses_copies
+                || fault.harms_archive() && self.operators.harmed_at.is_some()
+            {
+                self.checks.excuse_bans_that_a_quorum_lacks(cluster);
             }
         }
         while self.cluster.machines.iter().any(|machine| self.cluster.now < machine.off_until) {
@@ -234,7 +244,7 @@ impl Trial {
     }
 
     fn step(&mut self) -> Result<(), Breach> {
-        if self.kind == Kind::Clones && !self.checks.grace.is_zero() {
+        if self.has_copies {
             self.studio.allow_for_clones(&self.cluster);
         }
         self.cluster.run_for(TICK);

@@ -72,6 +72,12 @@ planted! {
         ReadBeforeDissolving, Gentle, 3, [Partition] => NeedlessStart,
     groups_that_reserve_nothing_repeat_epochs:
         ReserveEpochs, HarmedArchive, 3, [PowerCut, OldArchive] => RepeatedEpoch(..),
+    a_ban_that_returns_at_once_is_missed_by_a_clone:
+        OutlastClones, Clones, 3, [CloneFleet] => LostBan(..),
+    an_edge_that_takes_one_reading_is_misled_by_a_leader_that_wakes:
+        ReadTwice, Crashes, 3, [Suspend, Suspend, Crash] => OldKey(..),
+    going_on_without_the_folders_entries_loses_a_ban:
+        TakeOffers, HarmedDisks, 3, [LostSite] => LostBan(..),
     members_that_outlast_a_rollback_serve_an_old_history:
         RetireAfterJump, HarmedDisks, 3, [Rollback, ArchiveDown] => LostChange(..) | LostBan(..),
 }

@@ -125,9 +125,20 @@ impl Clock {
         self.trusted_until = self.trusted_until.max(time);
     }
 
-    /// Whether its time may be passed on. One reading may have come from a leader that had yet to notice a pause.
+    /// Whether its time may be used or passed on. One reading may have come from a leader that had yet to notice a pause.
     pub fn is_seasoned(&self) -> bool {
         self.unseasoned_since.is_none()
+    }
+
+    /// From when another reading would season it, if it needs one.
+    pub fn second_reading_due(&self) -> Option<Time> {
+        self.unseasoned_since.map(|first| first + NOTICE_JUMP)
+    }
+
+    /// Whether a reading is of this era, and comes from a clock that has not stood still while this one ran.
+    pub fn bears_out(&self, timed: &TimedReading) -> bool {
+        let own = self.at(timed.asked).filter(|_| timed.reading.era == self.era);
+        own.is_some_and(|own| own <= timed.reading.time + MISSED_PAUSE)
     }
 
     /// Whether a leader may go by it without asking. Once its trust has lapsed, it may have missed any pause.
@@ -237,7 +248,9 @@ impl Clock {
         if new.era != self.era {
             return;
         }
-        self.unseasoned_since.take_if(|first| timed.asked - *first >= NOTICE_JUMP);
+        if self.bears_out(timed) {
+            self.unseasoned_since.take_if(|first| timed.asked - *first >= NOTICE_JUMP);
+        }
         let is_behind = |old: Anchor| new.fleet + error + old.error_at(answered) < old.at(answered);
         let since = self.behind_since.unwrap_or(answered);
         self.behind_since = self.anchor().is_some_and(is_behind).then_some(since);

@@ -16,6 +16,7 @@ use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 use tidecast_trust::ArchiveKey;
 
+use crate::archive::following::Relocation;
 use crate::error::Error;
 use crate::history::chain::{Chain, page};
 use crate::history::edit::Edit;
@@ -67,6 +68,9 @@ pub struct CopyWrite {
 pub struct Notes {
     /// The latest archive that it has heard of.
     pub archive: ArchiveId,
+    /// Where that is, if it was told.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub relocation: Option<Relocation>,
     /// Restrictions and publishes from entries that lost their slots, until the chain has them again.
     pub orphans: Vec<(Stamp, Edit)>,
     /// The indexes that those entries kept, by their orphans' IDs.

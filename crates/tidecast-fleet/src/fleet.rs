@@ -17,6 +17,7 @@ use tokio::sync::watch;
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 
+use crate::archive::following::Relocation;
 use crate::error::{Error, Rejection};
 use crate::history::command::Command;
 use crate::history::edit::Edit;
@@ -195,6 +196,7 @@ impl Fleet {
     /// up to 15 s, and once no edge can have keys from before a cold start, which takes up to 25 s.
     pub async fn await_lockout(&self, revocation: Position) -> Result<u64, Error> {
         let locked_out = async {
+            sleep(revocation.clones_stop_in).await;
             while !self.node.mesh.clocks.timing().has_locked_out(revocation, tidecast_net::now()) {
                 sleep(TICK).await;
             }
@@ -262,14 +264,29 @@ impl Fleet {
 
     /// Starts a group of the remaining voters, once the operator has turned these off.
     ///
-    /// A ban that only those edges hold is given up. If they return, they propose it again and get their votes back.
+    /// A ban that only those edges hold is given up, unless it was [offered](Self::offer). If they return, they propose it again and get their votes back.
     pub async fn continue_without(&self, edges: Vec<EdgeId>) -> Result<(), Error> {
         self.node.call(Call::ContinueWithout(edges.into_iter().collect())).await.map(drop)
     }
 
-    /// Refuses every archive below `next` from now on, also after a restart.
-    pub async fn leave_archive(&self, next: ArchiveId) -> Result<(), Error> {
-        self.node.call(Call::LeaveArchive(next)).await.map(drop)
+    /// Gives an edge that has no leader the committed entries after a place. Returns its last entry.
+    pub async fn offer(&self, after: Place, entries: Vec<Bytes>) -> Result<Place, Error> {
+        self.node.call(Call::Offer(after, entries)).await?;
+        Ok(self.node.view.borrow().committed.head)
+    }
+
+    /// Refuses every archive below `next` from now on, also after a restart, and looks for that one where it is told.
+    pub async fn leave_archive(
+        &self,
+        next: ArchiveId,
+        to: Option<Relocation>,
+    ) -> Result<(), Error> {
+        self.node.call(Call::LeaveArchive(next, to)).await.map(drop)
+    }
+
+    /// Where it was told that the latest archive is.
+    pub async fn relocation(&self) -> Result<Option<Relocation>, Error> {
+        self.node.inspect(Node::relocation).await
     }
 
     /// A [page](crate::Chain::page_after) of this edge's chain. It needs no other edge.

@@ -22,7 +22,7 @@ mod tests;
 mod transport;
 mod wall_clock;
 
-pub use archive::following::Following;
+pub use archive::following::{Following, Relocation};
 pub use archive::{Archive, ArchiveError, Move};
 pub use codec::Malformed;
 pub use copy::{COPY_FILE, LocalCopy};

@@ -1,9 +1,9 @@
 #!/usr/bin/env python3
-"""`status --wait` calls a fleet ready though one edge's stop ends its service.
+"""`status --wait` called a fleet ready though one edge's stop ended its service.
 
 Cut the path between the leader and one of two followers (CONTROL=1: don't). If the fleet is ready, stop the third.
 
-Expected: a ready fleet has an edge to spare. Before detours it said "stop no other", and exited 1.
+Expected: a ready fleet has an edge to spare. It must pass.
 """
 
 import signal

@@ -1,10 +1,10 @@
 #!/usr/bin/env python3
-"""`seed-archive` refuses the whole copies of all voters, if they had followed a mark to the archive that is lost.
+"""`seed-archive` refused the whole copies of all voters, if they had followed a mark to the archive that is lost.
 
 1. Move the archive. The edges follow, and `status` shows nothing to do (CONTROL=1: install them again).
 2. Confirm a change. Lose the new archive in a power cut, and run `seed-archive`.
 
-Expected: it needs no --give-up-later-changes, as each copy has heard of the move.
+Expected: it needs no --give-up-later-changes, as each copy has heard of the move. It must pass.
 """
 
 from moving_lib import CONTROL, last_line, main, need, sh, until

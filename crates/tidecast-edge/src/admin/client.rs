@@ -22,7 +22,9 @@ use tokio::runtime::{Builder, Runtime};
 use tokio::sync::Mutex;
 use tokio::time::{sleep, timeout};
 
-use super::link::{EDGE_WAIT, FLEET_WAIT, Link, RETRY, ask_all, ask_edge, ask_fleet, ask_fleet_if};
+use super::link::{
+    EDGE_WAIT, FLEET_WAIT, Link, RETRY, ask_all, ask_edge, ask_fleet, ask_fleet_if, ask_rest,
+};
 use super::maintenance::Locks;
 use super::protocol::{
     Branches, Detail, Done, Failure, Head, Network, Passed, Prepared, Recognised, Report, Request,
@@ -31,7 +33,7 @@ use super::protocol::{
 use super::roster::Roster;
 use super::{
     BuildIndex, Error, Health, Progress, PublishOptions, Published, Seed, Seeded, Status, Step,
-    TitleStatus, certificates, history, old_archives, publish, seeding, status,
+    TitleStatus, certificates, history, old_archives, publish, seeding, status, unconfirmed,
 };
 
 /// The most consoles in one edit. So many of the longest names fit one message.
@@ -492,13 +494,17 @@ impl Client {
         self.runtime.block_on(removal).map(|Done {}| ())
     }
 
-    /// Has the other edges go on without `edges`, which the operator must have turned off.
+    /// Has the other edges go on without `edges`, which the operator must have turned off. They get the
+    /// changes that this folder has seen wait for the archive.
     pub fn continue_without(&self, edges: Vec<EdgeId>) -> Result<(), Error> {
         if self.fleet.edges().iter().all(|peer| edges.contains(&peer.id)) {
             return Err(Error::Refused("that would leave no edge to go on".into()));
         }
         let request = Request::ContinueWithout { edges: edges.clone() };
-        self.runtime.block_on(ask_all(&self.fleet, &edges, &request)).map(|Done {}| ())
+        let kept = unconfirmed::chain(&self.fleet)?;
+        self.runtime
+            .block_on(ask_rest(&self.fleet, &edges, kept.as_ref(), &request))
+            .map(|Done {}| ())
     }
 
     async fn renew_locks(&self) -> Result<(), Error> {
@@ -518,7 +524,7 @@ impl Client {
     }
 
     fn ask_all<T: DeserializeOwned>(&self, request: Request) -> Result<T, Error> {
-        self.runtime.block_on(ask_all(&self.fleet, &[], &request))
+        self.runtime.block_on(ask_all(&self.fleet, &request))
     }
 
     fn change(&self, request: Request) -> Result<(), Error> {

@@ -15,9 +15,9 @@ use tokio::runtime::Builder;
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::Error;
 use super::link::{RETRY, ask_edge, ask_fleet};
 use super::protocol::{Done, Entries, Head, OwnCopy, Request};
+use super::{Error, unconfirmed};
 
 /// How long a fleet that has just had a majority may take to name the end of its history.
 pub const HISTORY_WAIT: Duration = Duration::from_secs(5);
@@ -119,7 +119,7 @@ pub(super) async fn begin(
     archive.seed(&chain, ArchiveId::default()).await.map_err(unusable(&*store))
 }
 
-/// Compares the folder's copy with the fleet's history, and adds the confirmed entries that it lacks
+/// Compares the folder's copy with the fleet's history, and keeps the entries that it lacks
 /// if it `may_write` and can. A majority has `wait` to name the end of that history.
 ///
 /// The edges are told of a loss, so that the alerts have the same verdict as the command.
@@ -166,19 +166,18 @@ async fn follow(fleet: &FleetDir, wait: Duration, may_write: bool) -> Result<(),
         extend(&mut chain, sealed, known)?;
     }
     if chain.head() == known {
-        // An entry that waits for the archive is not kept, but it shows as well what it follows.
+        // An entry that waits for the archive shows as well what it follows.
         let OwnCopy { sealed, .. } =
             ask_fleet(fleet, &Request::OwnCopy { after: known.slot }).await?;
-        return extend(&mut chain, sealed, known);
-    }
-    if can_keep {
+        extend(&mut chain.clone(), sealed, known)?;
+    } else if can_keep {
         let mut copy = LocalCopy::open(fleet.path())?;
         let kept = copy.chain(&fleet.archive_key()?)?.head();
         if chain.contains(kept) {
             copy.save(&chain, kept.slot)?;
         }
     }
-    Ok(())
+    if can_keep { unconfirmed::keep(fleet, &chain, place).await } else { Ok(()) }
 }
 
 fn extend(chain: &mut Chain, sealed: Vec<Bytes>, known: Place) -> Result<(), Error> {

@@ -13,14 +13,14 @@ use quinn::{RecvStream, SendStream};
 use serde::de::DeserializeOwned;
 use tidecast_archive::MAX_OBJECT;
 use tidecast_fleet::{
-    AdminConnection, HAS_EXPIRED, Service, admin_connect, admin_connect_patiently, rpc,
+    AdminConnection, Chain, HAS_EXPIRED, Service, admin_connect, admin_connect_patiently, rpc,
 };
 use tidecast_trust::FleetDir;
 use tidecast_wire::ids::EdgeId;
 use tokio::sync::{Mutex, Notify};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
-use super::protocol::{Answer, Done, Failure, Request};
+use super::protocol::{Answer, Done, Failure, Offered, Request};
 use super::{Error, majority};
 
 /// How long an edge has to shake hands, or to answer a question about itself.
@@ -65,6 +65,20 @@ impl Link {
     /// The answer must begin within `wait` of the request. A long one then has as much time as the line needs.
     pub async fn ask<T: DeserializeOwned>(&self, request: &Request, wait: Duration) -> Answer<T> {
         self.ask_and_notify(request, wait, &Notify::new()).await
+    }
+
+    /// Gives the edge all that it lacks of a chain, unless it has a leader or another history.
+    async fn offer(&self, chain: &Chain) -> Answer<()> {
+        let mut after = chain.head();
+        loop {
+            let request = Request::Offer { after, sealed: chain.page_after(after.slot) };
+            match self.ask(&request, FLEET_WAIT).await {
+                Ok(Offered { head }) if head != after && chain.contains(head) => after = head,
+                // An edge of 0.5 takes none.
+                Ok(_) | Err(Failure::Incompatible(_)) => return Ok(()),
+                Err(failure) => return Err(failure),
+            }
+        }
     }
 
     /// Asks while no other edge is being sent a copy, since copies that share a slow line would all be late.
@@ -233,7 +247,16 @@ enum Presence {
 /// Asks every edge at once, dead ones again and again, and takes the first answer.
 pub(super) async fn ask_all<T: DeserializeOwned>(
     fleet: &FleetDir,
+    request: &Request,
+) -> Result<T, Error> {
+    ask_rest(fleet, &[], None, request).await
+}
+
+/// The same of all but some edges. Each is first offered a chain, on the same connection.
+pub(super) async fn ask_rest<T: DeserializeOwned>(
+    fleet: &FleetDir,
     except: &[EdgeId],
+    offered: Option<&Chain>,
     request: &Request,
 ) -> Result<T, Error> {
     let line = &is_long(request).then(Mutex::default);
@@ -241,6 +264,9 @@ pub(super) async fn ask_all<T: DeserializeOwned>(
         sleep(pause).await;
         let answer = async {
             let link = Link::connect_patiently(fleet, edge).await?;
+            if let Some(chain) = offered {
+                link.offer(chain).await?;
+            }
             match line {
                 Some(line) => link.ask_in_turn(request, line).await,
                 None => link.ask(request, FLEET_WAIT).await,

@@ -16,6 +16,7 @@ mod seeding;
 mod server;
 mod spread;
 mod status;
+mod unconfirmed;
 mod watch;
 
 use std::time::Duration;

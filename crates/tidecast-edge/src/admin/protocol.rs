@@ -53,8 +53,14 @@ pub(super) enum Request {
     Confirmed { after: u64 },
     /// [`OwnCopy`], even from an edge that is in no group.
     OwnCopy { after: u64 },
-    /// [`Done`], once the edge has synced that it refuses every earlier archive.
-    LeaveArchive { next: ArchiveId },
+    /// [`Done`], once the edge has synced that it refuses every earlier archive, and where this one is.
+    LeaveArchive {
+        next: ArchiveId,
+        #[serde(default)]
+        place: Option<Location>,
+    },
+    /// [`Offered`]. These are the entries of the folder's copy that follow a place, for an edge that has no leader.
+    Offer { after: Place, sealed: Vec<Bytes> },
     /// [`Done`]. The caller has found that the fleet lacks changes which its folder has.
     NoteLoss {},
     /// [`Titles`].
@@ -180,6 +186,7 @@ impl Request {
                 | Self::Confirmed { .. }
                 | Self::OwnCopy { .. }
                 | Self::LeaveArchive { .. }
+                | Self::Offer { .. }
                 | Self::NoteLoss {}
                 | Self::TimeOfDay {}
         )
@@ -229,6 +236,7 @@ impl Request {
             Self::Confirmed { .. }
                 | Self::OwnCopy { .. }
                 | Self::LeaveArchive { .. }
+                | Self::Offer { .. }
                 | Self::NoteLoss {}
         )
     }
@@ -396,9 +404,18 @@ pub(super) struct OwnCopy {
     pub archive: ArchiveId,
     /// Whether the copy counts toward most voters'.
     pub vouches: bool,
-    /// Where it looks for the archive.
+    /// The archive that its config names.
     #[serde(default)]
     pub place: Option<Location>,
+    /// Where it was told to look instead.
+    #[serde(default)]
+    pub moved_to: Option<Location>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) struct Offered {
+    /// The last entry that the edge has now.
+    pub head: Place,
 }
 
 /// The edge's queue of uploads has moved.

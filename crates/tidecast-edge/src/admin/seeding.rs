@@ -75,7 +75,7 @@ pub(super) async fn seed(
     archive.prefill(&chain, copies.known_confirmed(&chain)).await.map_err(&unusable)?;
 
     let id = copies.latest.max(copies.folder.archive()).next();
-    copies.ask_edges(fleet, &key, Some(id)).await;
+    copies.ask_edges(fleet, &key, Some((id, &target))).await;
     let unfinished = |cause: Error| {
         Error::Refused(format!(
             "{cause}. The edges may have left the old archive, so run this again"
@@ -100,7 +100,7 @@ pub(super) async fn seed(
         format!("the title {title} is given up, as this history has withdrawn it or has no place for it. Publish it again if you want it")
     }));
     if was_empty
-        && copies.in_use.is_empty()
+        && copies.configured.is_empty()
         && matches!(address, ArchiveAddress::Bucket { .. })
         && address == fleet.archive()?
     {
@@ -108,7 +108,7 @@ pub(super) async fn seed(
             "no edge says on which server {address} was. If that was another, destroy it there"
         ));
     }
-    let has_moved = address != fleet.archive()? || copies.in_use.iter().any(|it| *it != target);
+    let has_moved = address != fleet.archive()? || copies.configured.iter().any(|it| *it != target);
     let (voters, current) = (&chain.state().members.voters, &copies.current);
     let can_stop = |edge: &EdgeId| voters.is_quorum(|it| it != *edge && current.contains(&it));
     let has_spare = voters.new.len() == 1 || voters.new.iter().all(can_stop);
@@ -181,22 +181,26 @@ struct Copies {
     archives: Vec<Trail>,
     edges: BTreeMap<EdgeId, Chain>,
     /// An edge that lost its disk vouches for nothing, even once it has fetched another edge's copy.
-    vouching: Vec<EdgeId>,
+    /// Each of those that do comes with the latest archive that it has heard of.
+    vouching: BTreeMap<EdgeId, ArchiveId>,
     /// The edges that are in a group that runs.
     current: Vec<EdgeId>,
     /// The latest archive that any of them knows of.
     latest: ArchiveId,
-    /// Every place that may hold an archive of the fleet, the folder's first, and those of them that edges use.
+    /// Every place that may hold an archive of the fleet, the folder's first.
     places: Vec<Location>,
+    /// Those of them that edges' configs name, and those that they used before this seeding.
+    configured: Vec<Location>,
     in_use: Vec<Location>,
 }
 
 impl Copies {
     async fn gather(fleet: &FleetDir, key: &ArchiveKey) -> Result<Self, Error> {
         let folder = LocalCopy::open(fleet.path())?.chain(key)?;
-        let (archives, edges, vouching, current, latest, places, in_use) = Default::default();
+        let (archives, edges, vouching, current, latest) = Default::default();
+        let (places, configured, in_use) = Default::default();
         let mut copies =
-            Self { folder, archives, edges, vouching, current, latest, places, in_use };
+            Self { folder, archives, edges, vouching, current, latest, places, configured, in_use };
         copies.note(Location::here(fleet.archive()?));
         old_archives::owed(fleet)?.into_iter().for_each(|mark| copies.note(mark.place));
         copies.ask_edges(fleet, key, None).await;
@@ -221,38 +225,46 @@ impl Copies {
         &mut self,
         fleet: &FleetDir,
         key: &ArchiveKey,
-        leave_for: Option<ArchiveId>,
+        leave_for: Option<(ArchiveId, &Location)>,
     ) {
         let ask = async |edge| Some((edge, copy_of(fleet, edge, key, leave_for).await.ok()?));
         let answers = join_all(fleet.edges().iter().map(|edge| ask(edge.id))).await;
         (self.edges, self.vouching, self.current) = Default::default();
         for (edge, (chain, answer, is_current)) in answers.into_iter().flatten() {
-            self.vouching.extend(answer.vouches.then_some(edge));
+            self.vouching.extend(answer.vouches.then_some((edge, answer.archive)));
             self.current.extend(is_current.then_some(edge));
             self.latest = self.latest.max(answer.archive);
             self.edges.extend((chain.head().slot > 0).then_some((edge, chain)));
-            self.in_use.extend(answer.place.clone());
-            answer.place.into_iter().for_each(|place| self.note(place));
+            let OwnCopy { place, moved_to, .. } = answer;
+            self.configured.extend(place.clone());
+            self.in_use.extend(moved_to.clone().or(place.clone()).filter(|_| leave_for.is_none()));
+            place.into_iter().chain(moved_to).for_each(|place| self.note(place));
         }
     }
 
-    /// Edges that are in no group may have been restored from before a move. Only the place that the archive moved
-    /// to then has the later changes, so it must be whole, unless a yet later archive was `found` at the target.
+    /// Edges that are in no group may have been restored from before a move, unless most have heard of it. Only the
+    /// place that the archive moved to then has the later changes, so it must be whole, unless a yet later archive was
+    /// `found` at the target.
     fn check_moves(
         &self,
         chain: &Chain,
         target: &Location,
         found: Option<ArchiveId>,
     ) -> Result<(), Error> {
-        let is_running = chain.state().members.voters.is_quorum(|it| self.current.contains(&it));
-        if is_running || found > Some(self.latest) {
+        let voters = &chain.state().members.voters;
+        if voters.is_quorum(|it| self.current.contains(&it)) || found > Some(self.latest) {
             return Ok(());
         }
         for trail in self.archives.iter().filter(|trail| trail.places.len() > 1) {
             let end = trail.end();
             // A folder that has missed the move must first be led to its end.
             let goes_further = self.places[0] == *end && !trail.places.contains(target);
+            let knows =
+                |edge| trail.named.is_some() && self.vouching.get(&edge) >= trail.named.as_ref();
             if trail.fault.is_some() || trail.id < trail.named {
+                if voters.is_quorum(knows) {
+                    continue;
+                }
                 let cause = trail.fault.clone().unwrap_or(ArchiveError::Replaced);
                 return Err(Error::Refused(format!(
                     "the archive has moved to {end}, and the edges' copies may be from before that. There, {cause}. \
@@ -328,9 +340,9 @@ impl Copies {
                 ));
             }
         };
-        let has_copy = |edge| self.vouching.contains(&edge);
+        let has_copy = |edge| self.vouching.contains_key(&edge);
         if from == Seed::MostVoters && !newest.state().members.voters.is_quorum(has_copy) {
-            let edges = Vec::from_iter(self.vouching.iter().map(|edge| edge.0));
+            let edges = Vec::from_iter(self.vouching.keys().map(|edge| edge.0));
             return refused(format!(
                 "it takes the copies of most voters, and only the edges {edges:?} gave one. Start the \
                  others, or go on from entry {} with --give-up-later-changes",
@@ -346,11 +358,12 @@ async fn copy_of(
     fleet: &FleetDir,
     edge: EdgeId,
     key: &ArchiveKey,
-    leave_for: Option<ArchiveId>,
+    leave_for: Option<(ArchiveId, &Location)>,
 ) -> Answer<(Chain, OwnCopy, bool)> {
     let (link, mut chain) = (Link::connect(fleet, edge).await?, Chain::new(key));
-    if let Some(next) = leave_for {
-        let Done {} = link.ask(&Request::LeaveArchive { next }, FLEET_WAIT).await?;
+    if let Some((next, place)) = leave_for {
+        let request = Request::LeaveArchive { next, place: Some(place.clone()) };
+        let Done {} = link.ask(&request, FLEET_WAIT).await?;
     }
     loop {
         let request = Request::OwnCopy { after: chain.head().slot };

@@ -224,12 +224,25 @@ impl Status {
         })
     }
 
-    /// What must mend before another edge can stop, if those that serve are a bare majority or fewer.
+    /// What must mend before another edge can stop, if the stop of some one would leave no majority in touch.
     pub fn lack_of_spare(&self) -> Option<String> {
+        let up = || self.voters.iter().copied().filter(|&id| self.is_dependable(id));
+        let can_stop = |edge| {
+            let rest = || up().filter(move |other| *other != edge);
+            let reach = |one| rest().filter(|other| self.are_in_touch(one, *other)).count();
+            rest().any(|one| reach(one) >= majority(self.voters.len()))
+        };
         let absent = self.voters.iter().filter(|&&id| !self.is_dependable(id));
-        let absent: Vec<_> = absent.map(|&id| self.describe(id)).collect();
-        (!absent.is_empty() && self.voters.len() - absent.len() <= majority(self.voters.len()))
-            .then(|| format!("an edge to spare, so stop no other: {}", absent.join("; ")))
+        let causes = Vec::from_iter(absent.map(|&id| self.describe(id)).chain(self.cut_path()));
+        (!causes.is_empty() && (up().next().is_none() || !up().all(can_stop)))
+            .then(|| format!("an edge to spare, so stop no other: {}", causes.join("; ")))
+    }
+
+    fn cut_path(&self) -> Option<String> {
+        let up = || self.voters.iter().copied().filter(|&id| self.is_dependable(id));
+        let mut pairs = up().flat_map(|one| up().map(move |other| (one, other)));
+        let (one, other) = pairs.find(|&(one, other)| !self.are_in_touch(one, other))?;
+        Some(format!("edges {one} and {other} both serve, but can't reach each other"))
     }
 
     fn risks(&self) -> Vec<String> {
@@ -254,12 +267,6 @@ impl Status {
         let strays = strays.map(|id| {
             format!("edge {id} has not joined yet: start it, or run `tidecast remove-edge {id}`")
         });
-        let up = || self.voters.iter().copied().filter(|&id| self.is_dependable(id));
-        let mut pairs = up().flat_map(|one| up().map(move |other| (one, other)));
-        let apart =
-            pairs.find(|&(one, other)| !self.are_in_touch(one, other)).map(|(one, other)| {
-                format!("edges {one} and {other} both serve, but can't reach each other")
-            });
         let archive = self.archive_fault.iter().map(|fault| format!("{fault}. Until that is mended, changes may wait for it, and so would a fleet that lost most of its voters"));
         let sites = best.into_iter().flat_map(|view| &view.vital_sites);
         let lists = best.into_iter().flat_map(|view| &view.unfinished_lists).map(|rest| {
@@ -275,7 +282,7 @@ impl Status {
             .chain(sites.map(vital_site_warning))
             .chain(unlisted)
             .chain(strays)
-            .chain(apart)
+            .chain(self.cut_path())
             .chain(without)
             .collect()
     }
@@ -486,6 +493,16 @@ pub(super) mod tests {
             EdgeStatus { id: EdgeId(id), address, report: Some(report), error: None }
         });
         summarise(edges.collect(), Vec::new())
+    }
+
+    #[test]
+    fn an_edge_is_spare_only_if_a_majority_is_in_touch_without_it() {
+        let with_a_cut = |edges| {
+            serving(edges, |id, it| it.fleet.reachable.retain(|other| (id, other.0) != (1, 2)))
+        };
+        let lack = with_a_cut(3).lack_of_spare().unwrap();
+        assert!(lack.ends_with("edges 1 and 2 both serve, but can't reach each other"), "{lack}");
+        assert!(!with_a_cut(3).ready && with_a_cut(4).ready && serving(2, |_, _| {}).ready);
     }
 
     #[test]

@@ -1,11 +1,15 @@
 //! What an operator can see and do.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use rand::Rng;
 use tidecast_fleet::node::{Answer, Call, Input, Node};
-use tidecast_fleet::{Archive, ArchiveId, Chain, Edit, Error, FleetStatus, Outcome, Stamp};
+use tidecast_fleet::{
+    Archive, ArchiveId, Chain, Edit, Error, FleetStatus, Outcome, Place, Relocation, Stamp,
+};
+use tidecast_wire::ids::EdgeId;
 
 use super::Cluster;
 use crate::store::MemoryStore;
@@ -90,6 +94,33 @@ impl Cluster {
         number
     }
 
+    /// Begins `continue-without` at one edge, which is first offered the folder's entries.
+    pub fn continue_without(&mut self, index: usize, edges: BTreeSet<EdgeId>) -> u64 {
+        let call = Call::ContinueWithout(edges);
+        let Some(chain) = &self.folder else { return self.begin(index, call) };
+        let offer = self.begin(index, Call::Offer(Place::default(), chain.after(0).collect()));
+        let number = self.number();
+        self.after_offers.insert(offer, (index, number, call));
+        number
+    }
+
+    pub(super) fn follow_offers(&mut self) {
+        let taken = self.after_offers.extract_if(.., |offer, _| self.answers.contains_key(offer));
+        for (offer, (index, number, call)) in Vec::from_iter(taken) {
+            match self.answers.remove(&offer) {
+                Some(Err(refusal)) => _ = self.answers.insert(number, Err(refusal)),
+                _ => self.deliver(index, Duration::from_micros(1), Input::Call(number, call)),
+            }
+        }
+    }
+
+    /// Has the folder keep an edge's chain, as a command does whose change waits for the archive.
+    pub fn keep_in_folder(&mut self, index: usize) {
+        let chain = self.machines[index].process.as_ref().map(|it| it.node.chain());
+        let is_news = |it: &&Chain| self.folder.as_ref().is_none_or(|own| !own.contains(it.head()));
+        self.folder = chain.filter(is_news).cloned().or(self.folder.take());
+    }
+
     /// Waits for the answer to a call. An edge that has stopped gives none.
     pub fn wait(&mut self, call: u64) -> Result<Answer, Error> {
         self.run_until(LONGEST_CALL, |cluster| cluster.answers.contains_key(&call));
@@ -121,12 +152,9 @@ impl Cluster {
         if !self.seed_archive(from, None) {
             return false;
         }
-        let mut places = self.places.lock().unwrap();
-        let place = places.len().to_string();
-        places.push(self.store.clone());
-        old.contents().successor = Some(self.store.clone());
+        let place = self.place_of(&self.store);
         let [left, new] = [&old, &self.store].map(|it| Archive::new(it.clone(), &self.key));
-        _ = old.finish(async { left.retire(&place, new.id().await?).await });
+        _ = self.store.finish(new.id()).0.map(|id| old.finish(left.retire(&place, id)));
         true
     }
 
@@ -141,7 +169,11 @@ impl Cluster {
         };
         let id = ArchiveId { generation: last.generation + 1, random: self.rng.random() };
         let mut from = from.to_vec();
-        from.retain(|index| self.call(*index, Call::LeaveArchive(id)).is_ok());
+        let store = Arc::<MemoryStore>::default();
+        from.retain(|index| {
+            let [from, to] = [&self.machines[*index].store, &store].map(|it| self.place_of(it));
+            self.call(*index, Call::LeaveArchive(id, Some(Relocation { from, to }))).is_ok()
+        });
         let copies = Vec::from_iter(from.iter().map(|index| self.node(*index).chain().clone()));
         let has_answered = |edge| {
             from.iter()
@@ -153,7 +185,7 @@ impl Cluster {
         let Some(chain) = picked.or(Chain::newest(&copies).ok()).filter(is_enough) else {
             return false;
         };
-        self.store = Arc::<MemoryStore>::default();
+        self.store = store;
         self.store.finish(Archive::new(self.store.clone(), &self.key).seed(chain, id)).0.is_ok()
     }
 }

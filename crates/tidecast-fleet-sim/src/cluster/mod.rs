@@ -12,7 +12,7 @@ use bytes::Bytes;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use tidecast_archive::Store;
-use tidecast_fleet::node::{Answer, ArchiveReply, ArchiveRequest, Input, Rule, TICK};
+use tidecast_fleet::node::{Answer, ArchiveReply, ArchiveRequest, Call, Input, Rule, TICK};
 use tidecast_fleet::{Archive, ArchiveError, ArchiveId, Chain, Edge, Error, Following, Genesis};
 use tidecast_trust::{ArchiveKey, Peer};
 use tidecast_wire::ids::EdgeId;
@@ -48,10 +48,14 @@ pub struct Cluster {
     pub broken: Option<Rule>,
     /// The answers to calls, by their numbers, until they are taken.
     pub answers: BTreeMap<u64, Result<Answer, Error>>,
+    /// The history as the operator's folder has it, with the entries that wait for the archive, if any do.
+    pub folder: Option<Chain>,
+    /// The calls that follow offers, by the offers' numbers. Each has the number for its answer.
+    after_offers: BTreeMap<u64, (usize, u64, Call)>,
     pub(crate) rng: SmallRng,
     key: ArchiveKey,
     /// The stores that marks name, by their indexes.
-    places: Arc<Mutex<Vec<Arc<dyn Store>>>>,
+    places: Arc<Mutex<Vec<Arc<MemoryStore>>>>,
     /// How each process uses its archive, with the store that its config names.
     archives: BTreeMap<u64, (Arc<MemoryStore>, Arc<Following>)>,
     /// Numbers events, processes and calls.
@@ -107,6 +111,8 @@ impl Cluster {
             wall_clock: None,
             broken,
             answers,
+            folder: None,
+            after_offers: BTreeMap::new(),
             rng,
             key,
             places: Default::default(),
@@ -193,8 +199,17 @@ impl Cluster {
         let Some(process) = &mut machine.process else { return };
         let (rng, answers) = (&mut self.rng, &mut self.answers);
         let time_of_day = self.wall_clock.map(|zero| zero + self.now.0);
-        let mut turn =
-            Turn { now, time_of_day, rng, broken: self.broken, answers, messages, write, request };
+        let mut turn = Turn {
+            now,
+            first_call: process.number,
+            time_of_day,
+            rng,
+            broken: self.broken,
+            answers,
+            messages,
+            write,
+            request,
+        };
         if !matches!(input, Input::Tick | Input::Clock(..)) {
             tracing::trace!(?input);
         }
@@ -209,6 +224,7 @@ impl Cluster {
         }
         let Turn { messages, write, request, .. } = turn;
         let (process, from, disk_delay) = (process.number, machine.edge, machine.disk_delay);
+        self.follow_offers();
         if write.is_some() {
             self.schedule(index, disk_delay, Event::Own(process, Own::Written));
         }
@@ -254,19 +270,24 @@ impl Cluster {
     fn perform(&mut self, index: usize, process: u64, request: ArchiveRequest) {
         let store = self.machines[index].store.clone();
         let mishap = if self.rng.random() { Mishap::LatePut } else { Mishap::LostReply };
-        store.contents().mishap = match self.machines[index].writes_archive {
+        let mishap = match self.machines[index].writes_archive {
             true => self.rng.random_bool(self.mishaps).then_some(mishap),
             false => Some(Mishap::Refused),
         };
+        let archive = self.archive_of(process, &store);
+        let stores = self.places.lock().unwrap().clone();
+        stores.iter().for_each(|it| it.contents().mishap = mishap);
         let (reply, round_trips) = match self.machines[index].reaches_archive {
-            true => store.finish(self.archive_of(process, &store).perform(request)),
+            true => store.finish_among(&stores, archive.perform(request)),
             false => (Err(ArchiveError::Store("it is down".into())), 1),
         };
-        store.contents().mishap = None;
-        let late = std::mem::take(&mut store.contents().late);
-        for (key, bytes) in late {
-            let delay = Duration::from_millis(self.rng.random_range(0..15_000));
-            self.schedule(index, delay, Event::LatePut(store.clone(), key, bytes));
+        for store in stores {
+            store.contents().mishap = None;
+            let late = std::mem::take(&mut store.contents().late);
+            for (key, bytes) in late {
+                let delay = Duration::from_millis(self.rng.random_range(0..15_000));
+                self.schedule(index, delay, Event::LatePut(store.clone(), key, bytes));
+            }
         }
         let (delay, reply) = (self.archive_delay(), Event::Own(process, Own::Reply(reply)));
         self.schedule(index, delay, Event::AfterRoundTrips(round_trips - 1, reply.into()));
@@ -276,12 +297,23 @@ impl Cluster {
         if self.archives.get(&process).is_none_or(|(named, _)| !Arc::ptr_eq(named, store)) {
             let places = self.places.clone();
             let open = move |marks: &[String]| {
-                places.lock().unwrap().get(marks.last()?.parse::<usize>().ok()?).cloned()
+                let store =
+                    places.lock().unwrap().get(marks.last()?.parse::<usize>().ok()?)?.clone();
+                Some(store as Arc<dyn Store>)
             };
-            let archive = Following::new(Archive::new(store.clone(), &self.key), open);
+            let archive = Archive::new(store.clone(), &self.key);
+            let archive = Following::new(self.place_of(store), archive, open);
             self.archives.insert(process, (store.clone(), archive.into()));
         }
         self.archives[&process].1.clone()
+    }
+
+    /// What marks and configs call a store.
+    fn place_of(&self, store: &Arc<MemoryStore>) -> String {
+        let mut places = self.places.lock().unwrap();
+        let known = places.iter().position(|it| Arc::ptr_eq(it, store));
+        places.extend(known.is_none().then(|| store.clone()));
+        known.unwrap_or(places.len() - 1).to_string()
     }
 
     fn end_write(&mut self, index: usize, is_torn: bool) {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use rand::Rng;
 use tidecast_fleet::ArchiveError;
-use tidecast_fleet::node::{CopyBytes, Input, Node, TICK};
+use tidecast_fleet::node::{CLONES_STOP_WITHIN, CURRENT_FOR, CopyBytes, Input, Node, TICK};
 use tidecast_wire::ids::EdgeId;
 
 use super::{Cluster, Event, Own};
@@ -67,12 +67,13 @@ impl Cluster {
     /// Wakes a machine whose boot clock has counted the pause.
     pub fn resume(&mut self, index: usize) {
         self.machines[index].may_lose_time = false;
-        let Machine { paused_at, woke_at, .. } = &mut self.machines[index];
+        let Machine { paused_at, woke_at, unaware_until, .. } = &mut self.machines[index];
         // One that was frozen again as it woke has had no time to find that out.
         if let Some((paused, woke)) = paused_at.take().zip(woke_at.as_mut())
             && (*woke..*woke + NOTICE_JUMP).contains(&paused)
         {
             *woke += self.now - paused;
+            *unaware_until += self.now - paused;
         }
         for (_, event) in Vec::from_iter(self.backlog.extract_if(.., |(it, _)| *it == index)) {
             self.schedule(index, Duration::ZERO, event);
@@ -85,10 +86,13 @@ impl Cluster {
         let Some(gap) = machine.paused_at.map(|since| self.now - since) else { return };
         (machine.lag, machine.woke_at) = (machine.lag + gap, Some(self.now));
         self.resume(index);
+        // With no clock to show it, only the end of its last read does.
+        let mut unaware_for = CURRENT_FOR;
         if is_shown {
-            let delay = NOTICE_JUMP.mul_f64(self.rng.random());
-            self.deliver(index, delay, Input::ClockJumped(gap));
+            unaware_for = NOTICE_JUMP.mul_f64(self.rng.random());
+            self.deliver(index, unaware_for, Input::ClockJumped(gap));
         }
+        self.machines[index].unaware_until = self.now + unaware_for;
     }
 
     /// An image of a machine's disk and memory.
@@ -116,6 +120,11 @@ impl Cluster {
         self.backlog
             .extend(unfinished.into_iter().flatten().map(|own| (index, Event::Own(number, own))));
         self.resume_with_stopped_clock(index, is_shown);
+        if !is_shown {
+            // Images of most voters bear each other out, until their leader has read the archive.
+            self.machines[index].unaware_until = self.now + CLONES_STOP_WITHIN;
+            self.machines[index].replays_from = Some(self.now);
+        }
     }
 
     /// Runs a copy of every machine, on a network of their own from which they reach the same archive.
@@ -124,6 +133,12 @@ impl Cluster {
             let image = self.image(index);
             self.machines.push(Machine { fleet: image.fleet + 1, process: None, ..image.clone() });
             self.restore(self.machines.len() - 1, &image, false);
+            // It has missed no more than its original.
+            let clone = self.machines.last_mut().expect("it was just added");
+            if image.paused_at == Some(self.now) {
+                (clone.woke_at, clone.unaware_until) = (image.woke_at, image.unaware_until);
+                clone.replays_from = image.replays_from;
+            }
         }
     }
 }

@@ -36,6 +36,7 @@ struct Sent {
     wish: Wish,
     now: u64,
     call: u64,
+    index: usize,
     /// The last slot that was confirmed when it began, as far as its leader can know.
     after: u64,
 }
@@ -77,7 +78,7 @@ impl Studio {
         let stamp = Stamp { seen: cluster.node(index).chain().head(), id: rng.random() };
         tracing::info!(at = ?cluster.now.0, index, ?wish, ?stamp, "the studio begins a command");
         let call = cluster.begin(index, Call::Edit(stamp, titles::command(wish, now).into()));
-        self.open.insert(stamp.id, Sent { wish, now, call, after: self.slot });
+        self.open.insert(stamp.id, Sent { wish, now, call, index, after: self.slot });
     }
 
     /// If a fleet is copied while a release waits for the archive, one copy can't know that the other has let it out.
@@ -121,7 +122,7 @@ impl Studio {
             if let Some(Ok(Some(outcome))) = cluster.answers.get(&sent.call)
                 && outcome.standing == Standing::Confirmed
             {
-                checks.promise_entry(outcome.position.slot, cluster.now);
+                checks.promise_entry(outcome.position.slot, sent.index, cluster);
                 if outcome.position.slot <= self.slot {
                     return Err(Breach::NoOrder(format!("it lacks the confirmed {:?}", sent.wish)));
                 }

@@ -552,9 +552,8 @@ fn two_of_three_voters_can_move_to_a_new_archive_one_at_a_time() {
     assert!(fleet.run_until(s(10.0), |it| it.serves(0)), "the fleet waits for the second restart");
 }
 
-/// A known issue: with the old place lost, no mark leads the other voter to the new one.
+/// With the old place lost, no mark leads the other voter to the new one.
 #[test]
-#[should_panic(expected = "the fleet waits for the second restart")]
 fn two_of_three_voters_can_leave_a_lost_archive_one_at_a_time() {
     let mut fleet = fleet(3);
     fleet.stop(2);

@@ -220,9 +220,10 @@ fn a_time_that_was_read_as_the_leader_woke_lasts_under_2_s_and_is_not_passed_on(
 }
 
 #[test]
-fn an_edge_that_starts_as_the_others_are_rolled_back_admits_for_2_s_at_most() {
-    let misled = (0..40).filter(|seed| {
+fn an_edge_that_starts_as_the_others_are_rolled_back_admits_nobody() {
+    let is_misled = |seed: &u64, broken| {
         let mut fleet = fleet_of(*seed, (0..3).map(edge));
+        fleet.broken = broken;
         let [leader, follower, late] = fleet.roles();
         fleet.stop(late);
         fleet.run_for(s(3.0 + 0.013 * *seed as f64));
@@ -235,13 +236,10 @@ fn an_edge_that_starts_as_the_others_are_rolled_back_admits_for_2_s_at_most() {
         }
         fleet.set_archive_up(false);
         fleet.start(late);
-        fleet.run_for(s(1.0));
-        let is_misled = fleet.machines[late].is_current(fleet.now);
-        fleet.run_for(s(1.0));
-        assert!(!fleet.machines[late].is_current(fleet.now), "seed {seed}");
-        is_misled
-    });
-    assert!(misled.count() > 5);
+        fleet.run_until(s(3.0), |it| it.machines[late].is_current(it.now))
+    };
+    assert_eq!((0..40).find(|seed| is_misled(seed, None)), None);
+    assert!((0..40).filter(|seed| is_misled(seed, Some(Rule::ReadTwice))).count() > 5);
 }
 
 #[test]
@@ -342,9 +340,11 @@ fn edges_that_read_one_wrong_time_do_not_bear_each_other_out() {
         late.iter().for_each(|index| fleet.resume_with_stopped_clock(*index, false));
         fleet.run_for(s(0.1));
         late.iter().take(2).for_each(|index| fleet.stop(*index));
-        misled +=
-            usize::from(early.iter().all(|it| fleet.machines[*it].lease(fleet.now).is_some()));
-        fleet.run_for(s(1.9));
+        misled += usize::from(early.iter().all(|it| kept(&fleet, *it).is_some()));
+        fleet.holds_for(0.1, |it| {
+            early.iter().all(|index| it.machines[*index].lease(it.now).is_none())
+        });
+        fleet.run_for(s(1.8));
         fleet.holds_for(10.0, keeps_up);
         assert!(fleet.is_settled());
     }
@@ -444,4 +444,21 @@ fn it_loses_its_lease_if_no_edge_passes_its_messages_on() {
     fleet.confirm(revoke("thief"));
     fleet.run_for(s(2.0));
     fleet.holds_for(20.0, |it| it.machines[cut].lease(it.now).is_none());
+}
+
+/// A known issue. Until its last read runs out, it gets the same inputs as an edge that was only cut off.
+#[test]
+#[should_panic(expected = "it serves a revoked console")]
+fn an_edge_that_wakes_with_every_clock_stopped_serves_no_revoked_console() {
+    let mut fleet = fleet(3);
+    let [_, paused, _] = fleet.roles();
+    fleet.pause(paused);
+    fleet.isolate(&[paused]);
+    fleet.confirm(revoke("thief"));
+    fleet.run_for(s(60.0));
+    fleet.resume_with_stopped_clock(paused, false);
+    assert!(
+        !fleet.serves(paused) || fleet.is_revoked(paused, "thief"),
+        "it serves a revoked console"
+    );
 }

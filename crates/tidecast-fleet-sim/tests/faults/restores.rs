@@ -143,6 +143,70 @@ fn an_edge_whose_number_has_gone_to_another_machine_brings_back_its_bans() {
     assert!(fleet.run_until(s(5.0), |it| it.is_revoked(0, "thief")));
 }
 
+#[test]
+fn no_edge_serves_a_title_once_its_withdrawal_at_a_clone_has_returned() {
+    let is_served = |seed, broken| {
+        let mut fleet = fleet_of(seed, (0..3).map(edge));
+        fleet.broken = broken;
+        fleet.confirm(publish("patch"));
+        fleet.run_for(s(0.05) * seed as u32);
+        fleet.clone_fleet();
+        let outcome = fleet.edit(3, withdraw("patch")).unwrap();
+        assert_eq!(outcome.standing, Standing::Confirmed);
+        fleet.run_for(outcome.position.clones_stop_in);
+        fleet.run_until(s(5.0), |it| it.serves(0) && is_listed(it, "patch"))
+    };
+    assert_eq!((0..20).find(|seed| is_served(*seed, None)), None);
+    assert!(is_served(0, Some(Rule::OutlastClones)));
+}
+
+#[test]
+fn only_a_change_that_takes_something_away_waits_for_clones() {
+    let mut fleet = fleet(3);
+    let title = || "patch".parse().unwrap();
+    for (edit, waits) in [
+        (publish("patch"), false),
+        (Edit::Reschedule(title(), 5000), true),
+        (Edit::Reschedule(title(), 4000), false),
+        (revoke("thief"), true),
+        (unrevoke("thief"), false),
+    ] {
+        let wait = fleet.edit(1, edit.clone()).unwrap().position.clones_stop_in;
+        assert!(if waits { wait > s(2.9) } else { wait.is_zero() }, "{edit:?}: {wait:?}");
+        fleet.run_for(s(3.0));
+    }
+}
+
+/// Whether a ban that only two voters of three have outlasts their loss.
+fn outlasts_most_voters(is_from_same_folder: bool) -> bool {
+    let mut fleet = fleet(3);
+    fleet.stop(2);
+    fleet.set_archive_up(false);
+    assert_eq!(fleet.edit(0, revoke("thief")).unwrap().standing, Standing::InForce);
+    if is_from_same_folder {
+        fleet.keep_in_folder(0);
+    }
+    fleet.stop_all();
+    fleet.run_for(s(1.0));
+    fleet.set_archive_up(true);
+    fleet.start(2);
+    let call = fleet.continue_without(2, [0, 1].map(EdgeId).into());
+    fleet.wait(call).unwrap();
+    fleet.is_revoked(2, "thief")
+}
+
+#[test]
+fn the_folder_gives_a_ban_that_is_not_confirmed_to_the_edges_that_go_on() {
+    assert!(outlasts_most_voters(true));
+}
+
+/// A known issue. No edge that runs, no archive and no folder at hand has the ban.
+#[test]
+#[should_panic(expected = "the ban has lapsed")]
+fn a_ban_from_another_folder_outlasts_the_edges_that_had_it() {
+    assert!(outlasts_most_voters(false), "the ban has lapsed");
+}
+
 /// A known issue.
 #[test]
 #[should_panic(expected = "it failed after")]

@@ -1,9 +1,11 @@
 //! Following an archive that has moved, until the edge's config names its new place.
 //!
 //! Only a move that the edge has heard of is followed. An edge that has not may have been restored, and stops.
+//! The old place may be lost along with its mark, so the edges that a seeding reaches are also told the new one.
 
 use std::sync::{Arc, Mutex};
 
+use serde::{Deserialize, Serialize};
 use tidecast_archive::Store;
 
 use super::{Archive, ArchiveError, ArchiveReply, ArchiveRequest};
@@ -11,27 +13,64 @@ use super::{Archive, ArchiveError, ArchiveReply, ArchiveRequest};
 /// Opens the store that some marks lead to, each in the place that the last one names.
 type Open = dyn Fn(&[String]) -> Option<Arc<dyn Store>> + Send + Sync;
 
+/// The marks that a request has followed, each with the archive that it names.
+type Trail = Vec<(String, Archive)>;
+
+/// What an edge was told of a move.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Relocation {
+    /// The place that its config named then. A config that names another is the later word.
+    pub from: String,
+    /// The new place, as a mark in the old one would name it.
+    pub to: String,
+}
+
 /// The archive that an edge's config names, and its successors.
 pub struct Following {
+    place: String,
     configured: Archive,
     open: Box<Open>,
-    /// The marks that the last request followed, each with the archive that it names.
-    trail: Mutex<Vec<(String, Archive)>>,
+    /// That of the last request.
+    trail: Mutex<Trail>,
 }
 
 impl Following {
-    /// It has followed nothing yet.
+    /// It has followed nothing yet from the `place` that is configured.
     pub fn new(
+        place: String,
         configured: Archive,
         open: impl Fn(&[String]) -> Option<Arc<dyn Store>> + Send + Sync + 'static,
     ) -> Self {
-        Self { configured, open: Box::new(open), trail: Mutex::default() }
+        Self { place, configured, open: Box::new(open), trail: Mutex::default() }
     }
 
     /// Does what an edge asks. It takes the way that a restarted edge would, so that a break in that shows.
     pub async fn perform(&self, request: ArchiveRequest) -> Result<ArchiveReply, ArchiveError> {
         let last = self.trail.lock().unwrap().clone();
-        let mut trail = if request.is_checked { last.clone() } else { Vec::new() };
+        if request.is_checked {
+            return self.follow(last.clone(), &last, &request).await;
+        }
+        let told = request.relocation.as_ref().filter(|it| it.from == self.place);
+        let Some(told) = told.and_then(|it| self.step(&Trail::new(), it.to.clone(), &last)) else {
+            return self.follow(Trail::new(), &last, &request).await;
+        };
+        match self.follow(vec![told], &last, &request).await {
+            // The operator may have put the new archive in the old one's place.
+            Err(fault @ (ArchiveError::Moved(_) | ArchiveError::Store(_))) => {
+                let named = self.configured.check_is(request.archive).await;
+                named.map_err(|_| fault)?;
+                self.follow(Trail::new(), &last, &request).await
+            }
+            other => other,
+        }
+    }
+
+    async fn follow(
+        &self,
+        mut trail: Trail,
+        last: &Trail,
+        request: &ArchiveRequest,
+    ) -> Result<ArchiveReply, ArchiveError> {
         loop {
             self.trail.lock().unwrap().clone_from(&trail);
             let archive = trail.last().map_or(&self.configured, |(_, archive)| archive);
@@ -42,16 +81,19 @@ impl Following {
                 }
                 (other, _) => return other,
             };
-            let mut places = Vec::from_iter(trail.iter().map(|(place, _)| place.clone()));
             let to = archive.moves().await?.pop().filter(|to| {
-                to.id.is_some_and(|id| id <= request.archive) && !places.contains(&to.place)
+                to.id.is_some_and(|id| id <= request.archive)
+                    && trail.iter().all(|(place, _)| *place != to.place)
             });
-            let place = to.ok_or(moved.clone())?.place;
-            places.push(place.clone());
-            let opened =
-                last.get(trail.len()).filter(|it| it.0 == place).map(|it| it.1.store.clone());
-            let store = opened.or_else(|| (self.open)(&places)).ok_or(moved)?;
-            trail.push((place, Archive { store, ..self.configured.clone() }));
+            trail.push(to.and_then(|to| self.step(&trail, to.place, last)).ok_or(moved)?);
         }
+    }
+
+    /// Opens the place that follows a trail, unless the `last` request has.
+    fn step(&self, trail: &Trail, place: String, last: &Trail) -> Option<(String, Archive)> {
+        let places = Vec::from_iter(trail.iter().map(|it| it.0.clone()).chain([place.clone()]));
+        let opened = last.get(trail.len()).filter(|it| it.0 == place).map(|it| it.1.store.clone());
+        let store = opened.or_else(|| (self.open)(&places))?;
+        Some((place, Archive { store, ..self.configured.clone() }))
     }
 }

@@ -96,6 +96,7 @@ impl From<tidecast_archive::Error> for ArchiveError {
 #[derive(Clone, Debug)]
 pub struct ArchiveRequest {
     pub(crate) archive: ArchiveId,
+    pub(crate) relocation: Option<following::Relocation>,
     pub(crate) job: Job,
     /// Whether the last answer, a moment ago, showed all that a write would check first.
     pub(crate) is_checked: bool,

@@ -160,7 +160,8 @@ impl Chain {
         appendix.indexes.into_iter().find(|index| object_of(index) == object)
     }
 
-    pub(crate) fn after(&self, slot: u64) -> impl Iterator<Item = Bytes> {
+    /// Its sealed entries after a slot.
+    pub fn after(&self, slot: u64) -> impl Iterator<Item = Bytes> {
         self.entries.iter().skip(slot as usize).map(|(_, sealed)| sealed.clone())
     }
 

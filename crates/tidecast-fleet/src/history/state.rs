@@ -35,6 +35,8 @@ pub struct State {
     pub revoked_certificates: Arc<BTreeSet<String>>,
     /// How many there were with the last that may have shut an edge out.
     last_expelling_list: usize,
+    /// The last slot that had a ban, or put a release off.
+    pub(crate) last_ban: u64,
     /// The last `Start`, whose place names the present group.
     pub(crate) group: Place,
     pub(crate) start: Arc<Start>,
@@ -119,6 +121,10 @@ impl State {
 
     pub(crate) fn decide(&mut self, id: u64, verdict: &Verdict, slot: u64) {
         let mut refusal = None;
+        if matches!(verdict, Verdict::Made(edit) | Verdict::Reinstated(edit) if self.loses_by(edit))
+        {
+            self.last_ban = slot;
+        }
         match verdict {
             Verdict::Made(edit) => {
                 self.changes += 1;
@@ -243,6 +249,18 @@ impl State {
     /// Whether a branch's last move was a rollback that came after this slot.
     pub fn has_rolled_back_since(&self, branch: &Name, slot: u64) -> bool {
         self.rollbacks.get(branch).is_some_and(|it| *it > slot)
+    }
+
+    fn loses_by(&self, edit: &Edit) -> bool {
+        let puts_off = |name, at: &u64| {
+            self.catalogue.titles.get(name).is_some_and(|it| it.release_at < Some(*at))
+        };
+        match edit {
+            Edit::Publish(name, Title { release_at: Some(at), .. })
+            | Edit::Reschedule(name, at) => puts_off(name, at),
+            Edit::SetBranch { releases, .. } => releases.iter().any(|(it, at)| puts_off(it, at)),
+            _ => edit.is_ban(),
+        }
     }
 
     fn note_move(&mut self, edit: &Edit, slot: u64) {

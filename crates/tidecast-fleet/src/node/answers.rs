@@ -7,8 +7,9 @@ use std::time::Duration;
 use tidecast_wire::ids::EdgeId;
 use tidecast_wire::time::Time;
 
+use super::archiver::CLONES_STOP_WITHIN;
 use super::call::{Answer, CALL_TIMEOUT, Call, Outcome, Position, Standing};
-use super::host::{Host, within};
+use super::host::{Host, Rule, within};
 use super::message::{GroupMessage, Message, Request};
 use super::reads::STOPPED_AFTER;
 use super::state::Node;
@@ -49,8 +50,8 @@ impl Node {
     pub(super) fn begin_call(&mut self, number: u64, call: Call, now: Time) {
         match call {
             Call::CatchUp => self.member.iter_mut().for_each(|member| member.reads.due = now),
-            Call::LeaveArchive(archive) => self.saver.hear_of(archive),
-            Call::Edit(..) | Call::ContinueWithout(_) => {}
+            Call::LeaveArchive(archive, ref to) => self.saver.leave_for(archive, to.clone()),
+            Call::Edit(..) | Call::Offer(..) | Call::ContinueWithout(_) => {}
         }
         let waiting = Waiting { call, began: now, sent: Sent::default(), shown: None };
         self.calls.waiting.insert(number, waiting);
@@ -90,26 +91,39 @@ impl Node {
     }
 
     pub(super) fn finish_calls(&mut self, host: &mut dyn Host) {
-        let (mut calls, now) = (std::mem::take(&mut self.calls.waiting), host.now());
+        let mut calls = std::mem::take(&mut self.calls.waiting);
         self.cold_start.given_up.clear();
         calls.retain(|number, waiting| {
-            self.answer(waiting, now).map(|answer| host.answer(*number, answer)).is_none()
+            self.answer(waiting, host).map(|answer| host.answer(*number, answer)).is_none()
         });
         self.calls.waiting = calls;
     }
 
-    fn answer(&mut self, waiting: &mut Waiting, now: Time) -> Option<Result<Answer, Error>> {
+    fn answer(
+        &mut self,
+        waiting: &mut Waiting,
+        host: &mut dyn Host,
+    ) -> Option<Result<Answer, Error>> {
+        let now = host.now();
         let (waited, is_late) = (now - waiting.began, now - waiting.began > CALL_TIMEOUT);
         let current_at = self.member.as_ref().and_then(|member| member.reads.current_at);
         let has_read = current_at >= Some(waiting.began);
         match &waiting.call {
             Call::Edit(stamp, it) => {
                 match self.progress(stamp, &it.edit, &mut waiting.shown, now) {
-                    Some(Ok((outcome, is_everywhere))) => {
+                    Some(Ok((mut outcome, is_everywhere))) => {
                         let is_final = outcome.standing == Standing::Confirmed
                             || is_late
                             || self.member.as_ref()?.progress.archive_is_down;
-                        (is_final && is_everywhere).then_some(Ok(Some(outcome)))
+                        (is_final && is_everywhere).then_some(())?;
+                        if outcome.standing == Standing::Confirmed
+                            && it.edit.restriction().is_some()
+                            && let Some(at) = self.served.banned_at()
+                            && !host.breaks(Rule::OutlastClones)
+                        {
+                            outcome.position.clones_stop_in = at + CLONES_STOP_WITHIN - now;
+                        }
+                        Some(Ok(Some(outcome)))
                     }
                     Some(Err(rejection)) => Some(Err(rejection.into())),
                     None => is_late.then_some(Err(Error::NoQuorum)),
@@ -117,10 +131,27 @@ impl Node {
             }
             Call::CatchUp if has_read => Some(Ok(None)),
             Call::CatchUp => is_late.then_some(Err(Error::NoQuorum)),
-            Call::LeaveArchive(_) if self.saver.are_notes_synced() => Some(Ok(None)),
-            Call::LeaveArchive(_) => {
+            Call::LeaveArchive(..) if self.saver.are_notes_synced() => Some(Ok(None)),
+            Call::LeaveArchive(..) => {
                 self.saver.fault(now).map(|cause| Err(Error::NotSynced(cause)))
             }
+            Call::Offer(..) if self.has_leader(now) => Some(Ok(None)),
+            // Until it has read the archive, its chain may end with entries that have lost their slots.
+            Call::Offer(after, entries)
+                if self.archive.unbroken(now).is_some() && !self.cold_start.is_pledged() =>
+            {
+                let head = self.chain.head();
+                if self.chain.contains(*after) && !host.breaks(Rule::TakeOffers) {
+                    let mut lacking = entries.iter().skip((head.slot - after.slot) as usize);
+                    _ = lacking.try_for_each(|entry| self.chain.push(entry.clone()));
+                    self.review_group(false, host);
+                }
+                Some(Ok(None))
+            }
+            Call::Offer(..) if waited > GO_ON_TIMEOUT => {
+                Some(Err(Error::CantGoOn(self.still_waiting(now)?)))
+            }
+            Call::Offer(..) => None,
             Call::ContinueWithout(edges) => {
                 let members = &self.chain.state().members;
                 let (voters, is_level) = (&members.voters, has_read || waited > GO_ON_TIMEOUT);
@@ -142,7 +173,7 @@ impl Node {
                     "every other edge is being removed or has yet to join. Start one of these instead, \
                          with an empty disk and a new address if need be".into()
                 } else if waited > GO_ON_TIMEOUT {
-                    format!("the fleet is still waiting for {}", self.waiting_for(now)?)
+                    self.still_waiting(now)?
                 } else {
                     let is_sure =
                         waited > LISTEN_FOR_GIVEN_UP && edges.iter().all(|it| members.knows(*it));
@@ -152,6 +183,10 @@ impl Node {
                 Some(Err(Error::CantGoOn(refusal)))
             }
         }
+    }
+
+    fn still_waiting(&self, now: Time) -> Option<String> {
+        Some(format!("the fleet is still waiting for {}", self.waiting_for(now)?))
     }
 
     /// How an edit stands once most voters have synced its verdict, and whether no edge can still serve without it.
@@ -173,7 +208,12 @@ impl Node {
             false if edit.is_ban() || is_put_off => Standing::InForce,
             false => Standing::Waiting,
         };
-        let here = Position { slot, next_epoch: last.sequence + 1, last_epoch_start: last.start };
+        let here = Position {
+            slot,
+            next_epoch: last.sequence + 1,
+            last_epoch_start: last.start,
+            clones_stop_in: Duration::ZERO,
+        };
         let position = shown.map_or(here, |earlier| earlier.position);
         shown.take_if(|shown| shown.standing != standing);
         let shown = shown.get_or_insert(Shown {

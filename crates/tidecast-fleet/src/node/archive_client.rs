@@ -63,7 +63,8 @@ impl Node {
             }
             (self.archive.pending, self.archive.asked_at) = (Some(purpose), now);
             (self.archive.named, self.archive.answered_at) = (archive, None);
-            host.ask_archive(ArchiveRequest { archive, job, is_checked });
+            let relocation = self.relocation().filter(|_| !host.breaks(Rule::RefuseOldArchive));
+            host.ask_archive(ArchiveRequest { archive, relocation, job, is_checked });
         }
     }
 

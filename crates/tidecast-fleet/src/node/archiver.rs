@@ -7,12 +7,16 @@ use tidecast_wire::time::Time;
 
 use super::agreed::majority_value;
 use super::host::{Host, Rule, within};
+use super::reads::CURRENT_FOR;
 use super::state::Node;
 use super::state::archive_client::Purpose;
 use crate::archive::{Job, LARGE_ENTRY};
 
 /// Every other look is at the next slot, so that is read each second.
 const LOOK_EVERY: Duration = Duration::from_millis(500);
+/// A clone of the fleet has stopped so long after an entry was confirmed, if its archive answers promptly. Its leader
+/// finds the entry within a second, and an edge that misses the leader's word stays current for two more.
+pub const CLONES_STOP_WITHIN: Duration = CURRENT_FOR.saturating_add(LOOK_EVERY.saturating_mul(2));
 /// A group that has yet to serve makes no look between its writes for this long, so that they wait for none.
 const STARTS_WITHIN: Duration = Duration::from_secs(4);
 /// How long a leader that gets nothing confirmed keeps the lead. The others have tried their archives by then.

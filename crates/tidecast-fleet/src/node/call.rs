@@ -3,12 +3,14 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidecast_wire::ids::EdgeId;
 use tidecast_wire::time::FleetTime;
 
+use crate::archive::following::Relocation;
 use crate::history::command::Command;
-use crate::history::entry::{ArchiveId, Stamp};
+use crate::history::entry::{ArchiveId, Place, Stamp};
 
 /// How long a call waits for a leader or the archive. It outlasts an election, and leaves time to ask another edge.
 pub const CALL_TIMEOUT: Duration = Duration::from_secs(4);
@@ -21,7 +23,9 @@ pub enum Call {
     /// Ends once the catalogue shows every change that was in force before the call.
     CatchUp,
     /// Ends once the edge has synced that it must use no archive below this one.
-    LeaveArchive(ArchiveId),
+    LeaveArchive(ArchiveId, Option<Relocation>),
+    /// Adds the committed entries that follow a place, if the edge has no leader and lacks them.
+    Offer(Place, Vec<Bytes>),
     /// Starts a group without these voters, which the operator has turned off.
     ContinueWithout(BTreeSet<EdgeId>),
 }
@@ -58,4 +62,7 @@ pub struct Position {
     pub next_epoch: u64,
     /// When the epoch before that one starts.
     pub last_epoch_start: FleetTime,
+    /// How much longer a clone of the fleet may serve without it, if it is a ban. Its command waits for that.
+    #[serde(default)]
+    pub clones_stop_in: Duration,
 }

@@ -14,6 +14,7 @@ use tidecast_wire::secret::Secret;
 use tidecast_wire::time::{FleetTime, Time};
 
 use super::agreed::Agreed;
+use super::archiver::CLONES_STOP_WITHIN;
 use super::host::{Host, Rule};
 use super::reads::STOPPED_AFTER;
 use super::state::Node;
@@ -118,7 +119,7 @@ impl Node {
             next.stragglers_until = match last {
                 Some(_) => end + LONGEST_LEASE,
                 None if has_stragglers => end + (LONGEST_LEASE - STOPPED_AFTER),
-                None => end,
+                None => end + CLONES_STOP_WITHIN,
             };
         }
         let (start, secret) = (end.max(time.unwrap_or(end)), Secret::new(host.random().random()));

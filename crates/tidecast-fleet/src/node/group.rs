@@ -119,7 +119,7 @@ impl Node {
             GroupMessage::TakeOver(term) => self.take_over(term, host),
             GroupMessage::Propose(requests) => requests.into_iter().for_each(|it| self.enqueue(it)),
             GroupMessage::Read(asker, asked) => self.hear_read(from, asker, asked, host.now()),
-            GroupMessage::ReadReply(reply) => self.hear_read_reply(reply, host.now()),
+            GroupMessage::ReadReply(reply) => self.hear_read_reply(reply, host),
             GroupMessage::Retire(incarnation) => {
                 if self.member.as_ref().is_some_and(|member| member.incarnation == incarnation) {
                     tracing::warn!("this machine's memory was rolled back; joining the group anew");

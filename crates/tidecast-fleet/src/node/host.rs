@@ -124,6 +124,12 @@ pub enum Rule {
     RefuseOldArchive,
     /// A new group waits for the edges that the last one left behind.
     WaitForStragglers,
+    /// A ban's command waits until any clone of the fleet has stopped.
+    OutlastClones,
+    /// A reading of the time counts only once a second has shown that its leader had not just woken.
+    ReadTwice,
+    /// Edges that go on without others first take the entries that only the operator's folder has.
+    TakeOffers,
     /// An edge that no quorum has borne out for 2 s does not trust its time.
     CheckTime,
 }

@@ -200,7 +200,7 @@ impl Node {
             let reply = ReadReply { asker, asked, index, reading };
             leader.followers.entry(read.from).or_default().read_at = Some(host.now());
             if read.from == self.id {
-                self.hear_read_reply(reply, host.now());
+                self.hear_read_reply(reply, host);
             } else {
                 host.send(read.from, Message::Group(member.group, GroupMessage::ReadReply(reply)));
             }

@@ -35,12 +35,14 @@ use tidecast_trust::ArchiveKey;
 use tidecast_wire::ids::EdgeId;
 use tidecast_wire::time::Time;
 
+pub use self::archiver::CLONES_STOP_WITHIN;
 pub use self::call::{Answer, CALL_TIMEOUT, Call, Outcome, Position, Standing};
 use self::host::within;
 pub use self::host::{Host, Input, Rule};
 use self::message::GroupMessage;
 pub use self::message::Message;
 use self::message::Room;
+pub use self::reads::CURRENT_FOR;
 pub use self::state::Node;
 use self::state::archive_client::ArchiveClient;
 use self::state::calls::Calls;

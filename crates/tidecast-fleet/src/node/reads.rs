@@ -9,7 +9,7 @@ use std::time::Duration;
 use tidecast_wire::ids::EdgeId;
 use tidecast_wire::time::{FleetTime, Time};
 
-use super::host::{Host, Rule, within};
+use super::host::{Host, Rule};
 use super::message::{GroupMessage, ReadReply};
 use super::state::Node;
 use super::state::member::Reads;
@@ -49,7 +49,8 @@ impl Node {
         self.tell_leader(read, host);
     }
 
-    pub(super) fn hear_read_reply(&mut self, reply: ReadReply, now: Time) {
+    pub(super) fn hear_read_reply(&mut self, reply: ReadReply, host: &dyn Host) {
+        let now = host.now();
         let Some(member) = self.member.as_mut().filter(|it| it.incarnation == reply.asker) else {
             return;
         };
@@ -66,7 +67,13 @@ impl Node {
             reads.tolerance = Duration::ZERO;
             self.clock.adjust(&timed);
         }
-        if self.clock.at(now).is_some() && reads.unapplied.len() < MAX_UNAPPLIED {
+        if host.breaks(Rule::ReadTwice) {
+            self.clock.season();
+        }
+        // A leader that has just woken, with most voters, answers as if no time had passed until it notices.
+        if let Some(due) = self.clock.second_reading_due() {
+            reads.due = reads.due.min(due.max(now + RETRY));
+        } else if self.clock.bears_out(&timed) && reads.unapplied.len() < MAX_UNAPPLIED {
             reads.unapplied.push_back(reply);
         }
     }
@@ -79,13 +86,7 @@ impl Node {
         let (reads, applied) = (&mut member.reads, &member.applied);
         while let Some(read) = reads.unapplied.pop_front_if(|it| it.index <= applied.version.index)
         {
-            if !within(reads.current_at, CURRENT_FOR, read.asked) {
-                reads.current_since = read.asked;
-            }
-            // The 2 s count from when the leader woke, if it has yet to notice a pause.
-            let is_early = read.asked < reads.current_since + NOTICE_JUMP;
-            let doubt = if is_early { NOTICE_JUMP } else { Duration::ZERO };
-            reads.current_at = reads.current_at.max(Some(read.asked - doubt));
+            reads.current_at = reads.current_at.max(Some(read.asked));
             self.clock.trust_until(read.asked + (CURRENT_FOR - NOTICE_JUMP));
             if !std::mem::replace(&mut reads.has_caught_up, true) {
                 tracing::info!("caught up with the fleet");

@@ -15,6 +15,7 @@ use super::host::within;
 use super::reads::CURRENT_FOR;
 use super::state::Node;
 use crate::archive::ArchiveError;
+use crate::archive::following::Relocation;
 use crate::clock::{Anchor, Era};
 use crate::error::edge_list;
 use crate::history::chain::Chain;
@@ -38,7 +39,9 @@ pub struct Timing {
 impl Timing {
     /// The fleet's time, while a quorum read or a quorum's clocks have lately borne it out.
     pub fn fleet_time(&self, now: Time) -> Option<FleetTime> {
-        self.anchor.filter(|_| now < self.trusted_until).map(|anchor| anchor.at(now))
+        self.anchor
+            .filter(|_| self.is_seasoned && now < self.trusted_until)
+            .map(|anchor| anchor.at(now))
     }
 
     /// A time that has certainly been reached.
@@ -87,6 +90,11 @@ impl Node {
     /// Whether it has lost changes that it has yet to see decided again.
     pub fn has_orphans(&self) -> bool {
         !self.saver.notes().orphans.is_empty()
+    }
+
+    /// Where it was told that the latest archive is.
+    pub fn relocation(&self) -> Option<Relocation> {
+        self.saver.notes().relocation.clone()
     }
 
     /// See [`Timing`].

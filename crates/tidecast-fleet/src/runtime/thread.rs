@@ -88,7 +88,7 @@ fn start(
         (Location::here(&config.archive), mesh.gatekeeper.credentials.clone());
     let store = for_edge_at(&place, credentials.clone());
     let archive = Archive::new(with_deadlines(store.map_err(cant_start)?), &key).within(memory);
-    let archive = Arc::new(Following::new(archive, move |marks| {
+    let archive = Arc::new(Following::new(place.to_string(), archive, move |marks| {
         let place = marks.iter().try_fold(place.clone(), |place, mark| place.follow(mark)).ok()?;
         for_edge_at(&place, credentials.clone()).ok().map(with_deadlines)
     }));

@@ -143,6 +143,9 @@ fn an_archive_moves_to_a_server_and_the_edges_then_refuse_the_old_one() {
         kill_edges(&up);
         // As if the old place had been out of reach, so that only the edges know.
         work.tool("sh", &["-c", "rm fleet.archive/*/moved"]);
+        // Under the name that they had for it, they would go on to the server.
+        work.tool("ln", &["-s", "fleet.archive", "alias"]);
+        work.tool("sh", &["-c", "sed -i s/fleet.archive/alias/ fleet/edge-*/old.toml"]);
         let stale = [0, 1].map(|id| work.start(&format!("edge --config fleet/edge-{id}/old.toml")));
         wait_for("their refusal", || work.status()["archive_fault"].to_string().contains("latest"));
         assert_eq!(work.status()["can_serve"], false);

@@ -22,12 +22,13 @@ use tokio::time::timeout;
 
 use super::maintenance::{LONGEST_LOCK, LOST_LOCK};
 use super::protocol::{
-    Answer, Detail, Done, Edited, Entries, Failure, Head, Locked, Lockout, Network, OwnCopy,
+    Answer, Detail, Done, Edited, Entries, Failure, Head, Locked, Lockout, Network, Offered,
     Recognised, Report, Request, Revocations, TimeOfDay, TrustedKeys, WORST_LINKS,
 };
 use super::{EdgeReport, TitleStatus, VERSION};
 use crate::Stats;
 
+mod archive;
 mod branches;
 mod claims;
 mod copies;
@@ -202,14 +203,13 @@ impl Server {
                 )
                 .await
             }
-            Request::OwnCopy { after } => {
-                let sealed = agreed(fleet.copy_after(after).boxed()).await;
-                let tidecast_fleet::FleetStatus { archive, vouches, .. } = fleet.status();
-                let place = Some(self.archive.clone());
-                reply(send, sealed.map(|sealed| OwnCopy { sealed, archive, vouches, place })).await
+            Request::OwnCopy { after } => reply(send, self.own_copy(after).await).await,
+            Request::LeaveArchive { next, place } => {
+                reply(send, self.leave_archive(next, place).await).await
             }
-            Request::LeaveArchive { next } => {
-                reply(send, agreed(fleet.leave_archive(next).boxed()).await.map(|()| Done {})).await
+            Request::Offer { after, sealed } => {
+                let head = agreed(fleet.offer(after, sealed).boxed()).await;
+                reply(send, head.map(|head| Offered { head })).await
             }
             Request::NoteLoss {} => {
                 self.note_loss().await;
@@ -449,7 +449,9 @@ async fn agreed<T>(change: Change<'_, T>) -> Answer<T> {
 }
 
 async fn confirmed(change: Change<'_, Outcome>) -> Answer<Done> {
-    match agreed(change).await?.standing {
+    let Outcome { standing, position } = agreed(change).await?;
+    tokio::time::sleep(position.clones_stop_in).await;
+    match standing {
         Standing::Confirmed => Ok(Done {}),
         Standing::InForce => Err(Failure::InForce),
         Standing::Waiting => Err(Failure::Waiting),

@@ -75,8 +75,6 @@ pub struct Reads {
     pub unapplied: VecDeque<ReadReply>,
     /// When this edge asked for the last read that it has applied.
     pub current_at: Option<Time>,
-    /// When it asked for the first of the reads that have kept it current since.
-    pub current_since: Time,
     pub has_caught_up: bool,
 }
 

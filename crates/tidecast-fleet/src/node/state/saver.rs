@@ -5,6 +5,7 @@ use std::time::Duration;
 use rand::Rng;
 use tidecast_wire::time::Time;
 
+use crate::archive::following::Relocation;
 use crate::copy::{CopyWrite, Notes};
 use crate::history::chain::Chain;
 use crate::history::edit::Edit;
@@ -79,7 +80,14 @@ impl Saver {
 
     pub fn hear_of(&mut self, archive: ArchiveId) {
         if archive > self.notes.archive {
-            (self.notes.archive, self.are_notes_new) = (archive, true);
+            (self.notes.archive, self.notes.relocation, self.are_notes_new) = (archive, None, true);
+        }
+    }
+
+    pub fn leave_for(&mut self, archive: ArchiveId, to: Option<Relocation>) {
+        self.hear_of(archive);
+        if archive == self.notes.archive && to != self.notes.relocation {
+            (self.notes.relocation, self.are_notes_new) = (to, true);
         }
     }
 

@@ -5,7 +5,7 @@
 use std::sync::Arc;
 
 use tidecast_wire::catalogue::Catalogue;
-use tidecast_wire::time::FleetTime;
+use tidecast_wire::time::{FleetTime, Time};
 
 use crate::history::chain::Chain;
 use crate::history::state::State;
@@ -23,6 +23,8 @@ pub struct Served {
     shown_from: Arc<Catalogue>,
     last_epoch: u64,
     last_epoch_end: FleetTime,
+    /// When it last saw a ban confirmed.
+    banned_at: Option<Time>,
 }
 
 impl Served {
@@ -47,6 +49,10 @@ impl Served {
         self.last_epoch_end
     }
 
+    pub fn banned_at(&self) -> Option<Time> {
+        self.banned_at
+    }
+
     pub fn follow(&mut self, chain: &Chain, agreed: &Agreed, host: &dyn Host) {
         if agreed.confirmed < chain.state().group.slot {
             return;
@@ -54,9 +60,13 @@ impl Served {
         if chain.place(agreed.confirmed) != Some(self.confirmed.head)
             || !chain.contains(self.restricted.head)
         {
+            let last_ban = self.confirmed.last_ban;
             self.restricted = State::default();
             self.confirmed = chain.state_at(agreed.confirmed, std::mem::take(&mut self.confirmed));
             self.restricted = self.confirmed.clone();
+            if self.confirmed.last_ban != last_ban {
+                self.banned_at = Some(host.now());
+            }
         }
         chain.anticipate(self.restricted.head.slot + 1..=agreed.head.slot, &mut self.restricted);
         self.restricted.head = self.restricted.head.max(agreed.head);

@@ -1,0 +1,19 @@
+# Bug 1035: the fleet's seeds still excused more than they had to
+
+**Found by** reading the simulation against the manual, after [bug 783](bug-783-excuses-of-the-fleets-seeds.md).
+
+**How it showed.** A breach of any of these kinds would have passed.
+
+| Excuse | Now |
+|---|---|
+| No seed removed a token key or revoked a certificate | Operators do both, and add the keys again. They are checked as every other ban is. |
+| Harm to any disk excused every ban that was not confirmed | Only if it leaves a quorum of voters whose disks all lack that ban. The manual's limit is narrowed to match. |
+| Once a clone existed, every edge had 3 s for every change, and no such ban was checked | A change binds the copy that made it at once. A confirmed ban binds the other when its command returns ([bug 1030](bug-1030-ban-at-a-clone.md)). |
+| Once a clone or a hidden image existed, no lockout was checked | All are. |
+| A clone or an image could use a key of any age, for the rest of the run | Only an image that no clock gives away, and for 13 s, by when its next mark has shown it. |
+| Any machine that woke had 2 s, and so had its followers | See [bug 1031](bug-1031-misled-by-a-leader-that-wakes.md). |
+| `continue-without` excused every ban that was not confirmed | It excuses none ([bug 1032](bug-1032-ban-lapses-with-its-voters.md)). |
+
+**Cause.** Each excuse was written for a whole run, where its reason held for one machine or one ban.
+
+**Test.** The seeds themselves, and the three planted breaches that those entries name.
