@@ -13,8 +13,10 @@ use std::time::Duration;
 use cap_std::fs::{Dir, OpenOptions};
 use tidecast_console::lease::Lease;
 
-use super::moves::Place;
 use super::records::if_present;
+
+/// A folder, and a name in it.
+pub type Place<'a> = (&'a Dir, &'a str);
 
 const NOTE: &str = ".tidecast/copying";
 /// A longer file would take too much time and room, and its name is a pack's, which no game saves under.

@@ -7,11 +7,9 @@ use cap_std::fs::Dir;
 use rustix::fs::{AtFlags, RenameFlags, linkat, renameat_with};
 use rustix::io::Errno;
 
-use super::copies::move_by_copy;
+use super::copies::{Place, move_by_copy};
 use super::records::if_present;
 use crate::manifest::WORK;
-
-pub type Place<'a> = (&'a Dir, &'a str);
 
 /// `paths` lead from `top` to the two places, of which one must be in the work folder.
 pub fn move_if_free(top: &Dir, paths: [&str; 2], from: Place, to: Place) -> io::Result<()> {
