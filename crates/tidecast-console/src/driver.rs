@@ -250,9 +250,11 @@ impl<'a> Driver<'a> {
         let line_use = if self.is_asleep { LineUse::default() } else { self.client.line_use() };
         let lacks_wanted = self.client.line_use().lacks_wanted && total_bytes > 0 && !wishes.paused;
         let lacks_token = self.client.lacks_token(now());
-        let lacks_wanted = lacks_wanted && !lacks_token;
+        let is_put_off = self.client.awaits_release();
+        let may_fetch = !lacks_token && !is_put_off;
+        let lacks_wanted = lacks_wanted && may_fetch;
         let claim = Claim {
-            is_ready: total_bytes > 0 && !lacks_token && !wishes.paused && !stands_aside,
+            is_ready: total_bytes > 0 && may_fetch && !wishes.paused && !stands_aside,
             stands_aside,
             is_waiting_for_sink: waiting_for_sink,
             is_dormant: self.is_asleep && self.idle_since.is_some(),
@@ -291,6 +293,8 @@ impl<'a> Driver<'a> {
             && total_bytes > 0
             && !is_fetching
             && !has_all
+            // Only its edge can tell it of the release.
+            && !is_put_off
             && !self.client.has_untried_token();
         self.idle_since = is_idle.then(|| self.idle_since.unwrap_or_else(now));
 

@@ -220,13 +220,16 @@ impl Place {
             member.sharing_since = now;
         }
         let has_line = is_holder && claim.is_ready || has_share && !old.is_dormant;
-        let is_trying = has_line && !claim.is_waiting_for_sink;
         let bytes = |claim: Claim| (claim.bytes_left, claim.unicast_bytes);
-        if bytes(claim) != bytes(old) || !is_trying {
+        if bytes(claim) != bytes(old) || !has_line {
             member.advanced = now;
-        } else if now - member.advanced > FRUITLESS {
-            (member.advanced, member.passed_over_until) = (now, now + FRUITLESS);
-            member.queued = now;
+        }
+        // Another turn would be no use while its storage still hangs.
+        if claim.is_waiting_for_sink && now < member.passed_over_until {
+            member.passed_over_until = now + FRUITLESS;
+        }
+        if now - member.advanced > FRUITLESS {
+            shared.pass_over(now, self.id);
         }
         if claim.is_superseded {
             shared.few_shares_until = now + FEW_SHARES.1;
@@ -262,6 +265,21 @@ impl Drop for Place {
 }
 
 impl Shared {
+    /// Puts a fruitless download behind the others. Those that were behind it stay so while another has
+    /// yet to try, or two of them would hand the line to each other for ever.
+    fn pass_over(&mut self, now: Time, id: u64) {
+        let (began, until) = (self.members[&id].advanced, now + FRUITLESS);
+        self.members.entry(id).and_modify(|member| {
+            (member.advanced, member.queued, member.passed_over_until) = (now, now, until);
+        });
+        let was_behind = |member: &Member| member.passed_over_until > began;
+        let wants = |Member { claim, .. }: &Member| claim.is_ready || claim.line_use.lacks_wanted;
+        if self.members.values().any(|member| wants(member) && !was_behind(member)) {
+            let behind = self.members.values_mut().filter(|member| was_behind(member));
+            behind.for_each(|member| member.passed_over_until = until);
+        }
+    }
+
     fn choose_holder(&mut self, now: Time) {
         let rank = |(id, member): (&u64, &Member)| {
             let Claim { priority, bytes_left, cap_bps, .. } = member.claim;

@@ -336,6 +336,11 @@ impl Client {
         self.download.token.is_overdue(now)
     }
 
+    /// Whether its edge has told it to wait for its title, and has not offered that since.
+    pub fn awaits_release(&self) -> bool {
+        self.download.awaits_release()
+    }
+
     /// When an edge last sent it a message.
     pub fn edge_heard(&self) -> Time {
         self.download.edge_heard

@@ -37,10 +37,13 @@ fn what_the_downloads_may_take_adds_up_to_the_cap() {
         let places: Vec<_> = (0..titles).map(|_| line.join(now, Waker::new().unwrap())).collect();
         let line_use =
             LineUse { lacks_wanted: true, wanted_bps: 1, lent_bps, ..LineUse::default() };
-        let claim =
-            Claim { is_ready: true, is_waiting_for_sink: true, line_use, ..Claim::default() };
-        let caps =
-            |now| places.iter().map(|it| it.exchange(now, claim).cap_bps.unwrap()).sum::<u64>();
+        let claim = |now: Time| {
+            let unicast_bytes = now.0.as_secs();
+            Claim { is_ready: true, unicast_bytes, line_use, ..Claim::default() }
+        };
+        let caps = |now| {
+            places.iter().map(|it| it.exchange(now, claim(now)).cap_bps.unwrap()).sum::<u64>()
+        };
         let minutes = (0..200).map(|minute| caps(now + Duration::from_secs(60 * minute)));
         let sums = Vec::from_iter(minutes);
         assert!(sums[1..].iter().all(|sum| *sum <= cap_bps + lent_bps), "{sums:?}");
@@ -192,4 +195,40 @@ fn a_long_want_takes_no_more_of_a_loan_than_one_that_would_just_fill_it() {
     long.exchange(now, wanting(100_000_000));
     let turn = short.exchange(now, wanting(1_000_000)).turn;
     assert_eq!(turn, Turn::Waiting { borrowed_bps: 750_000 });
+}
+
+/// The seconds of five minutes for which the last of these downloads has the line. It alone gets anything,
+/// and not before `outage` seconds.
+fn seconds_left_by(fruitless: &[Claim], outage: u64) -> u64 {
+    let (line, start) = (Line::new(), Time::default());
+    let join = || line.join(start, Waker::new().unwrap());
+    let (places, last) = (Vec::from_iter(fruitless.iter().map(|_| join())), join());
+    let mut unicast_bytes = 0;
+    for second in 0..outage + 300 {
+        let now = start + Duration::from_secs(second);
+        for (place, claim) in places.iter().zip(fruitless) {
+            place.exchange(now, Claim { is_ready: true, priority: 1, ..*claim });
+        }
+        let claim = Claim { is_ready: true, unicast_bytes, ..Claim::default() };
+        let has_line = matches!(last.exchange(now, claim).turn, Turn::Own { .. });
+        unicast_bytes += u64::from(has_line && second >= outage);
+    }
+    unicast_bytes
+}
+
+#[test]
+fn downloads_that_get_nothing_do_not_keep_the_line_between_them() {
+    for (count, outage) in (1..=4).flat_map(|count| [(count, 0), (count, 200)]) {
+        let seconds = seconds_left_by(&vec![Claim::default(); count], outage);
+        assert!(
+            seconds >= 200 / (count as u64 + 1),
+            "{seconds} s beside {count}, after {outage} s"
+        );
+    }
+}
+
+#[test]
+fn a_download_whose_storage_hangs_leaves_the_line_to_the_others() {
+    let hung = Claim { is_waiting_for_sink: true, ..Claim::default() };
+    assert!(seconds_left_by(&[hung], 0) > 275);
 }

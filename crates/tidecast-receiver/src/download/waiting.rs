@@ -9,6 +9,10 @@ use crate::outbox::Command;
 use crate::release::ReleaseWait;
 
 impl DownloadState {
+    pub(crate) fn awaits_release(&self) -> bool {
+        self.release_wait.is_some()
+    }
+
     /// Whether its edge has named a time that is still to come. No other edge's word replaces that.
     pub(super) fn is_told_to_wait(&self, now: Time) -> bool {
         self.release_wait.is_some() && now < self.counted_from

@@ -163,6 +163,5 @@ impl Waiter {
 
 /// Whether the edge has room for one of its consoles to wait.
 fn has_room(shared: &SharedState) -> bool {
-    let others = shared.stats.connections.get().saturating_sub(1);
-    (others as f64) < WAITING_FILL * shared.most_connections() as f64
+    shared.stats.connections.get() as f64 <= WAITING_FILL * shared.most_connections() as f64
 }

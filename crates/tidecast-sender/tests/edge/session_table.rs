@@ -386,6 +386,16 @@ fn a_console_that_waits_is_still_revoked_and_leaves_room_for_those_who_can_be_se
 }
 
 #[test]
+fn consoles_that_wait_leave_a_place_at_the_smallest_edge() {
+    for (places, waiting) in [(1, 0), (2, 1), (9, 8), (15, 13)] {
+        let mut shard = TestShard::new(room_for(places));
+        shard.title().release_at = Some(9000);
+        (0..places as usize).for_each(|id| _ = shard.hello(id as _, &id.to_string()));
+        assert_eq!(shard.edge.stats.connections.get(), waiting);
+    }
+}
+
+#[test]
 fn a_console_that_waits_is_warned_of_its_tokens_expiry_and_then_refused() {
     let mut shard = TestShard::new(room_for(10));
     shard.title().release_at = Some(9000);
