@@ -32,6 +32,10 @@ const UNWATCHED: (Duration, Duration) = (Duration::from_secs(2), SILENCE.saturat
 pub(crate) const QUEUEING: Duration = Duration::from_secs(4);
 /// A gateway that has not run for this long was paused.
 const PAUSE: Duration = Duration::from_secs(1);
+/// What has waited in a socket is read this soon after that.
+const BACKLOG: Duration = Duration::from_secs(3);
+/// No key ends later than this after it is read.
+const KEY_LIFE: Duration = Duration::from_secs(25);
 const MAX_ANSWERS: usize = 4096;
 
 #[derive(Default)]
@@ -44,6 +48,8 @@ pub(crate) struct Answers {
     /// When the gateway last ran, and when it last woke from a pause.
     ran: Time,
     woke: Time,
+    /// How long that pause was, with those shortly before it.
+    slept: Duration,
 }
 
 struct Answer {
@@ -114,26 +120,32 @@ impl Answers {
 
     /// Call it several times a second, so that a pause shows.
     pub fn note_running(&mut self, now: Time) {
-        if now - self.ran >= PAUSE {
-            self.woke = now;
+        if self.ran > Time::default() && now - self.ran >= PAUSE {
+            let earlier =
+                if self.ran - self.woke < BACKLOG + KEY_LIFE { self.slept } else { Duration::ZERO };
+            (self.woke, self.slept) = (now, earlier + (now - self.ran));
         }
         self.ran = self.ran.max(now);
     }
 
-    /// What a download is given after a pause may have waited in its socket all that time, so it renews
-    /// no answer from before.
+    /// What a download is given after a pause may have waited in its socket all that time, so it counts
+    /// as that much older. A key is told again at each join, so only its end shows that it is later.
     pub fn renew(&mut self, now: Time, (access, layout): (&Access, Layout), service: Service) {
         self.note_running(now);
-        let (fresh_until, good_until) = match service {
-            Service::Key(ends) => (ends - PATIENCE, ends),
-            Service::Block => (now + AFTER_A_BLOCK.0, now + AFTER_A_BLOCK.1),
+        let (fresh_until, good_until, may_have_waited) = match service {
+            Service::Key(ends) => (ends - PATIENCE, ends, ends - self.woke <= BACKLOG + KEY_LIFE),
+            Service::Block => {
+                (now + AFTER_A_BLOCK.0, now + AFTER_A_BLOCK.1, now - self.woke <= BACKLOG)
+            }
         };
+        let age = if may_have_waited { self.slept } else { Duration::ZERO };
         if let Some(answer) = self.by_access.get_mut(access)
-            && answer.dated >= self.woke
             && answer.outcome.as_ref().is_ok_and(|it| it.object() == layout.object())
         {
-            answer.fresh_until = answer.fresh_until.max(fresh_until);
-            answer.good_until = answer.good_until.max(good_until);
+            // A question that was put since has shown that no ban fell in the pause.
+            let age = if answer.dated < self.woke { age } else { Duration::ZERO };
+            answer.fresh_until = answer.fresh_until.max(fresh_until - age);
+            answer.good_until = answer.good_until.max(good_until - age);
         }
     }
 
@@ -274,6 +286,29 @@ mod tests {
         run_until(&mut answers, 60);
         answers.renew(at(60), (&access, layout), Service::Block);
         assert_eq!(answers.standing(at(60), &access), Fresh(Ok(layout)));
+    }
+
+    #[test]
+    fn a_download_that_is_served_after_a_pause_keeps_its_answer_good_with_no_question() {
+        for pause in [2, 60] {
+            let (mut answers, access, layout) = answered();
+            answers.note_running(at(pause));
+            run_until(&mut answers, pause + 20);
+            answers.renew(at(pause + 20), (&access, layout), Service::Block);
+            assert_eq!(answers.standing(at(pause + 20), &access), Fresh(Ok(layout)));
+            answers.renew(at(pause + 20), (&access, layout), Service::Key(at(pause + 40)));
+            assert_eq!(answers.standing(at(pause + 39), &access), Ageing(layout));
+        }
+    }
+
+    #[test]
+    fn a_key_that_may_have_waited_out_pauses_ends_that_much_sooner_however_late_it_is_told() {
+        let (mut answers, access, layout) = answered();
+        [10, 12].into_iter().for_each(|second| answers.note_running(at(second)));
+        run_until(&mut answers, 17);
+        answers.renew(at(17), (&access, layout), Service::Key(at(36)));
+        let standings = [23, 24].map(|second| answers.standing(at(second), &access));
+        assert_eq!(standings, [Ageing(layout), Unknown]);
     }
 
     #[test]

@@ -25,6 +25,8 @@ const POLL: Duration = Duration::from_millis(20);
 const REMINDER: Duration = Duration::from_secs(2);
 /// An edge may learn of a patch a moment after another has given its index.
 const UNKNOWN_GRACE: Duration = Duration::from_secs(2);
+/// In units of that. The application must hear from a download every 10 s.
+const LONGEST_REST: u32 = 4;
 /// A shorter title is over by unicast before a channel could be joined.
 const WORTH_A_CHANNEL: u64 = 256 << 10;
 
@@ -91,10 +93,10 @@ impl Fleet<'_> {
         }
     }
 
-    /// Does nothing for a while, unless the install is cancelled.
-    pub fn rest(&mut self) -> Result<()> {
+    /// Does nothing for a while that grows with the `repeats` so far, unless the install is cancelled.
+    pub fn rest(&mut self, repeats: u32) -> Result<()> {
         let began = Instant::now();
-        while began.elapsed() < UNKNOWN_GRACE {
+        while began.elapsed() < UNKNOWN_GRACE * repeats.min(LONGEST_REST) {
             self.report(Stage::Downloading, 0, 0)?;
             thread::sleep(POLL);
         }
@@ -242,13 +244,14 @@ impl<S> Transfer<S> {
                 {
                     return Err(console::Error::Refused(why).into());
                 }
-                // The token was good for the branch, so that has left the build.
-                Ok(Event::Refused { reason: Some(Refusal::NotEntitled), retry_after })
-                    if self.follows_branch && retry_after != Some(Duration::ZERO) =>
-                {
+                // The branch gave this build, so it may have left it. If not, the wait is for its index.
+                Ok(Event::Refused {
+                    reason: Some(Refusal::NotEntitled | Refusal::NotReleased),
+                    retry_after,
+                }) if self.follows_branch && retry_after != Some(Duration::ZERO) => {
                     return Err(console::Error::Refused(Refusal::Replaced).into());
                 }
-                Ok(Event::Release { .. }) if self.need == Need::Foreign => {}
+                Ok(Event::Release { .. }) if self.need == Need::Foreign || self.follows_branch => {}
                 Ok(event) => tell(event),
                 Err(RecvTimeoutError::Timeout) => break,
                 Err(RecvTimeoutError::Disconnected) => {

@@ -127,24 +127,21 @@ impl Install {
         work: impl Fn(&mut dyn Disk, &mut dyn Source, &Index) -> Result<usize>,
     ) -> Result<Installed> {
         let (expected, mut fleet) = (self.expected, self.fleet(events));
-        let (mut locked, mut left) = (None, None);
+        let (mut left, mut repeats) = (None, 0);
         let (index, patches) = loop {
             let index = fleet.fetch_index()?;
             if let Some(expected) = expected.filter(|expected| *expected != index.build) {
                 let (expected, offered) = (ObjectId(expected.0), ObjectId(index.build.0));
                 return Err(Error::UnexpectedHash { expected, offered }.into());
             }
-            let folder = match &mut locked {
-                Some(folder) => folder,
-                None => locked.insert(Folder::lock(folder)?),
-            };
+            // Edges may disagree about a branch for a moment, and a crowd must not spin meanwhile.
+            repeats = if left == Some(index.build) { repeats + 1 } else { 0 };
+            fleet.rest(repeats)?;
+            // The next index may be hours in coming, and the folder is free until then.
+            let folder = &mut Folder::lock(folder)?;
             (fleet.folder, fleet.full) = (folder.path().into(), Some(index.full.clone()));
             fleet.outwaits_expiry = true;
             fleet.follows_branch = fleet.options.name.whole() != index.full.owner.as_str();
-            // Edges may disagree about a branch for a moment, and a crowd must not spin meanwhile.
-            if left == Some(index.build) {
-                fleet.rest()?;
-            }
             match work(folder, &mut fleet, &index) {
                 Err(error) if fleet.follows_branch && fleet::has_moved(&error) => fleet.stop(),
                 outcome => break (index, outcome?),

@@ -32,7 +32,7 @@ fn refusal(work: &Workdir, name: &str) -> Option<Refusal> {
 }
 
 /// An edge may hear of a move a moment after the command has returned.
-fn wait_until_live(work: &Workdir, build: &str) {
+pub fn wait_until_live(work: &Workdir, build: &str) {
     for edge in 0..3 {
         let profile =
             tidecast_console::ConsoleProfile::load(work.path(&work.profile_for(edge))).unwrap();

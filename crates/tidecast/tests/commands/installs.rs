@@ -6,8 +6,9 @@ use std::{fs, thread};
 use tidecast_console::{Event, Options, Refusal, Wait};
 use tidecast_testing::{system, unmount, with_private_mounts};
 
+use crate::branches::wait_until_live;
 use crate::builds::{assert_installed, install_of, publish, publish_small};
-use crate::harness::Workdir;
+use crate::harness::{Workdir, wait_for};
 use crate::library::options_of;
 
 #[test]
@@ -74,6 +75,43 @@ fn an_install_outwaits_a_token_that_expires_between_its_parts() {
     };
     install.run(work.path("game"), events).unwrap();
     assert!(has_waited);
+}
+
+#[test]
+fn an_install_of_a_branch_does_not_wait_for_a_build_that_was_rolled_back_and_put_off() {
+    let (work, _up) = Workdir::with_fleet();
+    publish_small(&work, "game-1", "");
+    fs::create_dir(work.path("beta")).unwrap();
+    work.write("beta/more", 20_000_000);
+    work.run("publish --fleet fleet beta --name game-2 --no-patches");
+    for build in ["game-1", "game-2"] {
+        work.run(&format!("branch set --fleet fleet live {build}"));
+    }
+    wait_until_live(&work, "game-2");
+    let mut get = work.start("get --fleet fleet live -o game --max-rate 1Mbit --wait");
+    get.wait_to_print("% of 20");
+    work.run("branch back --fleet fleet live");
+    work.run("reschedule --fleet fleet game-2 --release-in 10h");
+    get.succeed();
+    work.tool("diff", &["-r", "small", "game"]);
+}
+
+#[test]
+fn a_preload_whose_move_is_called_off_leaves_the_folder_to_the_hotfix() {
+    let (work, _up) = Workdir::with_fleet();
+    publish_small(&work, "game-1", "");
+    fs::create_dir(work.path("next")).unwrap();
+    work.write("next/more", 20_000_000);
+    work.run("publish --fleet fleet next --name game-2 --no-patches --preload");
+    work.run("branch set --fleet fleet live game-1");
+    work.run("branch set --fleet fleet live game-2 --release-in 10h");
+    fs::write(work.path("token"), work.run("token --fleet fleet den --title live")).unwrap();
+    let get = "get --profile fleet/console.toml --token-file token live -o game --wait";
+    let mut preload = work.start(&format!("{get} --preload --max-rate 1Mbit"));
+    preload.wait_to_print("% of 20");
+    publish_small(&work, "game-1.1", "");
+    work.run("branch set --fleet fleet live game-1.1");
+    wait_for("the folder to be free", || work.start(get).end().success());
 }
 
 #[test]

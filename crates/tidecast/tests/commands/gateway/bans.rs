@@ -148,6 +148,26 @@ fn a_slice_gets_503_from_a_fleet_that_has_filled_since_it_answered() {
     });
 }
 
+/// A known issue.
+#[test]
+#[should_panic(expected = "the renewal was turned away")]
+fn a_headers_token_can_be_renewed_in_a_full_fleet() {
+    in_private_network(|| {
+        let (work, _edge) = with_one_edge("max_connections = 1");
+        work.publish("slow", 30_000_000);
+        issue_token(&work, "den --title other");
+        let [first, renewal] = ["1h", "2h"].map(|life| {
+            let token = work.run(&format!("token --fleet fleet den --valid-for {life}"));
+            format!("Authorization: Bearer {}", token.trim())
+        });
+        let gateway = Gateway::start(&work, "--max-rate 1Mbit");
+        let _has_the_only_place =
+            gateway.begin("slow", &["-r", "1-", "-H", "Priority: u=0", "-H", &first]);
+        let status = gateway.request("slow", &["--head", "-H", &renewal]).status;
+        assert_eq!(status, 200, "the renewal was turned away");
+    });
+}
+
 #[test]
 fn a_burst_of_unknown_names_cuts_no_running_response() {
     let (work, _up) = Workdir::with_fleet();
