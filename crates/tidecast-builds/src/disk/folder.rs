@@ -34,6 +34,8 @@ const INNER_RECORD: &str = ".tidecast/installed";
 pub struct Folder {
     parents: Parents,
     path: PathBuf,
+    /// The path as it was given, before links were followed.
+    given: PathBuf,
     user: u32,
     open: Vec<OpenFile>,
     /// The paths that have changed since the last sync. Once there are many, they are only listed if
@@ -65,9 +67,9 @@ impl Folder {
     /// Opens a folder to read it.
     pub fn open(path: &Path) -> Result<Self> {
         let open = || {
-            let path = path.canonicalize()?;
+            let (given, path) = (std::path::absolute(path)?, path.canonicalize()?);
             let dir = Dir::open_ambient_dir(&path, cap_std::ambient_authority())?;
-            io::Result::Ok(Self::at(path, Parents::beneath(dir.into())))
+            io::Result::Ok(Self { given, ..Self::at(path, Parents::beneath(dir.into())) })
         };
         open().map_err(cant("open the folder", path.display()))
     }
@@ -89,7 +91,20 @@ impl Folder {
 
     fn at(path: PathBuf, parents: Parents) -> Self {
         let (user, dirty) = (rustix::process::geteuid().as_raw(), BTreeSet::new());
-        Self { parents, path, user, open: Vec::new(), dirty, synced: None, proofs: 0, _lock: None }
+        let (given, open) = (path.clone(), Vec::new());
+        Self { parents, path, given, user, open, dirty, synced: None, proofs: 0, _lock: None }
+    }
+
+    /// Its files are reached through a descriptor, but its record and every verdict go by its path.
+    fn check_in_place(&self) -> io::Result<()> {
+        let own = self.parents.top().dir_metadata()?;
+        for path in [&self.given, &self.path] {
+            let named = if_present(fs::metadata(path))?.map(Metadata::from_just_metadata);
+            if named.is_none_or(|it| (it.dev(), it.ino()) != (own.dev(), own.ino())) {
+                return Err(io::Error::other("the folder was moved or replaced meanwhile"));
+            }
+        }
+        Ok(())
     }
 
     /// Its absolute path.
@@ -315,7 +330,9 @@ impl Disk for Folder {
     fn sync(&mut self) -> Result<()> {
         // So that what is read back after a commit is what the paths lead to then.
         self.parents.forget();
-        self.sync_dirty().map_err(cant("sync", self.path.display()))
+        self.sync_dirty().map_err(cant("sync", self.path.display()))?;
+        // Each step of an update ends here, and so does the whole.
+        self.check_in_place().map_err(cant("update", self.given.display()))
     }
 
     fn room(&mut self) -> Result<Room> {

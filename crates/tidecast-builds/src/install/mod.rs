@@ -13,7 +13,7 @@ use tidecast_console::{Error, Event, Line, ObjectId, Options, Progress, Sockets}
 use tidecast_net::KernelSockets;
 
 use crate::disk::{Disk, Folder};
-use crate::error::Result;
+use crate::error::{Result, cant};
 use crate::index::Index;
 use crate::manifest::BuildId;
 use crate::update::{Request, Source, preload, update};
@@ -126,6 +126,8 @@ impl Install {
         events: &mut dyn FnMut(Event),
         work: impl Fn(&mut dyn Disk, &mut dyn Source, &Index) -> Result<usize>,
     ) -> Result<Installed> {
+        // The application may change its directory while this waits for a release.
+        let folder = &std::path::absolute(folder).map_err(cant("find", folder.display()))?;
         let (expected, mut fleet) = (self.expected, self.fleet(events));
         let (mut left, mut repeats) = (None, 0);
         let (index, patches) = loop {

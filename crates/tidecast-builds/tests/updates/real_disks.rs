@@ -375,3 +375,32 @@ fn a_save_is_not_written_over_through_a_staged_name_that_a_kill_has_left_it() {
     fs::write(home.path().join("game/slot"), "level 57").unwrap();
     player(&home).get_and_keep(&studio, 1, "slot");
 }
+
+#[test]
+fn a_folder_that_is_swapped_at_any_step_is_not_called_updated_and_both_can_be_updated_later() {
+    let _turn = take_turn();
+    let studio = shifted();
+    for step in (0..).step_by(3) {
+        let [home, backup, aside] = [(); 3].map(|()| TempDir::new().unwrap());
+        let game = |home: &TempDir| home.path().join("game");
+        [&home, &backup].into_iter().for_each(|it| _ = player(it).get_exactly(&studio, 0));
+        let mut steps = 0;
+        let outcome = player(&home).try_get_while(&studio, 1, &mut |_| {
+            if steps == step {
+                fs::rename(game(&home), game(&aside)).unwrap();
+                fs::rename(game(&backup), game(&home)).unwrap();
+            }
+            steps += 1;
+        });
+        if steps <= step {
+            return assert!(outcome.is_ok() && step > 10, "{outcome:?} after {steps} steps");
+        }
+        assert!(outcome.is_err(), "step {step}");
+        assert_eq!(player(&home).tree(), studio.trees[0], "step {step}");
+        player(&home).get_exactly(&studio, 1);
+        // Far from its record, it can't tell the old build's files from the player's, and keeps them.
+        player(&aside).get(&studio, 1);
+        let found = player(&aside).tree().0;
+        assert!(studio.trees[1].0.iter().all(|(path, it)| found.get(path) == Some(it)), "{step}");
+    }
+}
