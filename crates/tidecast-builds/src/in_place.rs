@@ -3,7 +3,7 @@
 use std::fs::File;
 use std::io::{self, ErrorKind};
 use std::ops::Range;
-use std::os::unix::fs::{FileExt, MetadataExt};
+use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -21,6 +21,8 @@ use crate::disk::users;
 const MAX_REPAIRS: u32 = 3;
 /// A disk writes this much whole or not at all, even as it loses power.
 const SECTOR: usize = 512;
+/// A write by anyone but root clears set-user-ID and set-group-ID.
+const SET_ID: u32 = 0o6000;
 
 /// A sink that writes into an existing file only the blocks that differ.
 ///
@@ -43,8 +45,9 @@ struct Round {
     layout: Layout,
     file: Arc<File>,
     stamp: Stamp,
-    differs: bool,
     compared_bytes: u64,
+    /// All that an atomic update is to write, and where.
+    sector: Option<(u64, Vec<u8>)>,
 }
 
 impl InPlaceSink {
@@ -65,28 +68,43 @@ impl InPlaceSink {
         })
     }
 
-    /// Fails, and changes nothing, unless all that differs is in one sector. No crash can then leave
-    /// the file as neither version.
+    /// Fails, and changes nothing, unless no one could tell the update from a new file's taking the name. So all
+    /// that differs must be in one sector, which no crash leaves half written. The file must be known to be
+    /// unused, and must have no mode that a write takes away.
     pub fn only_if_atomic(self) -> Self {
         Self { is_atomic: true, ..self }
     }
 
-    fn write_waiting(&mut self, layout: Layout, compared: Stamp) -> io::Result<()> {
+    fn write_waiting(
+        &mut self,
+        layout: Layout,
+        compared: Stamp,
+        sector: Option<(u64, Vec<u8>)>,
+    ) -> io::Result<()> {
         let file = Arc::new(check_changeable(&self.path)?);
         // A program that opens it now waits until it is whole.
-        let _lease = Lease::take(file.clone());
+        let _lease = match Lease::take(file.clone()) {
+            Err(error) if error.kind() == ErrorKind::WouldBlock => {
+                return Err(in_use("another program"));
+            }
+            Err(_) if self.is_atomic => return Err(io::Error::other("it may be in use")),
+            lease => lease.ok(),
+        };
         if Stamp::of(&file)? != compared {
             let why = "another program changed or replaced the file meanwhile";
             return Err(io::Error::other(why));
         }
         self.unless_cancelled()?;
+        let permissions = file.metadata()?.permissions();
+        sector.iter().try_for_each(|(offset, bytes)| file.write_all_at(bytes, *offset))?;
         while let Some((offset, bytes)) = self.waiting.pop()? {
-            let part = difference(&file, offset, &bytes).filter(|_| self.is_atomic);
-            let part = part.unwrap_or(0..bytes.len());
-            file.write_all_at(&bytes[part.clone()], offset + part.start as u64)?;
+            file.write_all_at(&bytes, offset)?;
         }
         if compared.length() != layout.length() {
             file.set_len(layout.length())?;
+        }
+        if permissions.mode() & SET_ID != 0 {
+            let _is_only_the_owners_right = file.set_permissions(permissions);
         }
         file.sync_all()
     }
@@ -121,11 +139,12 @@ impl Sink for InPlaceSink {
         // After a failed write, the cache has bytes that the disk lacks.
         let _ = (file.sync_all(), fadvise(&file, 0, None, Advice::DontNeed));
         let stamp = Stamp::of(&file)?;
-        if self.is_atomic && stamp.length() != layout.length() {
+        if self.is_atomic
+            && (stamp.length() != layout.length() || file.metadata()?.mode() & SET_ID != 0)
+        {
             return Err(not_atomic());
         }
-        self.round =
-            Some(Round { layout: *layout, file, stamp, differs: false, compared_bytes: 0 });
+        self.round = Some(Round { layout: *layout, file, stamp, compared_bytes: 0, sector: None });
         Ok(BlockSet::empty(layout.blocks()))
     }
 
@@ -145,12 +164,12 @@ impl Sink for InPlaceSink {
                 round.stamp.length(),
             )?;
         }
-        let is_second = std::mem::replace(&mut round.differs, true);
-        if self.is_atomic && (is_second || part.start / SECTOR != (part.end - 1) / SECTOR) {
-            if is_second {
-                self.waiting.forget_if_alone()?;
+        if self.is_atomic {
+            if round.sector.is_some() || part.start / SECTOR != (part.end - 1) / SECTOR {
+                return Err(not_atomic());
             }
-            return Err(not_atomic());
+            round.sector = Some((offset + part.start as u64, block.data()[part].into()));
+            return Ok(());
         }
         self.waiting.keep(offset, block).map_err(|error| match is_disk_full(&error) {
             true => SinkError::DiskFull { needed },
@@ -159,12 +178,14 @@ impl Sink for InPlaceSink {
     }
 
     fn confirm(&mut self) -> Result<bool, SinkError> {
+        let sector = self.round.as_mut().and_then(|round| round.sector.take());
         // This closes the file, which would otherwise count as in use.
         let compared = self.round.take().map(|round| (round.layout, round.stamp));
         let (layout, stamp) = compared.or(self.verified.take()).ok_or_else(not_open)?;
-        let differs = !self.waiting.is_empty() || stamp.length() != layout.length();
+        let differs =
+            sector.is_some() || !self.waiting.is_empty() || stamp.length() != layout.length();
         if differs && self.waiting.are_intact() {
-            self.write_waiting(layout, stamp)?;
+            self.write_waiting(layout, stamp, sector)?;
         }
         self.verified = self.prove(layout)?.map(|stamp| (layout, stamp));
         self.repairs += u32::from(self.verified.is_none());
@@ -198,8 +219,7 @@ fn check_changeable(path: &Path) -> io::Result<File> {
     // It comes first, since it outwaits a child that this program is starting.
     let unseen = is_open_elsewhere(File::open(path)?).then(|| "another program".into());
     if let Some(program) = users::of(path).into_iter().map(|user| user.program).next().or(unseen) {
-        let why = format!("it is in use by {program}");
-        return Err(io::Error::new(ErrorKind::ResourceBusy, why));
+        return Err(in_use(&program));
     }
     File::options().read(true).write(true).open(path)
 }
@@ -216,8 +236,12 @@ fn difference(file: &File, offset: u64, bytes: &[u8]) -> Option<Range<usize>> {
     Some((0..old.len()).find(differs)?..(0..old.len()).rfind(differs)? + 1)
 }
 
+fn in_use(program: &str) -> io::Error {
+    io::Error::new(ErrorKind::ResourceBusy, format!("it is in use by {program}"))
+}
+
 fn not_atomic() -> SinkError {
-    io::Error::other("more than one sector of the file differs").into()
+    io::Error::other("one write can't mend the file").into()
 }
 
 fn not_open() -> io::Error {

@@ -113,21 +113,69 @@ fn an_atomic_update_changes_one_sector_or_nothing() {
     }
 }
 
+fn with_one_byte_changed() -> Vec<u8> {
+    [&[9], &OLD[1..]].concat()
+}
+
+fn as_a_plain_user(test: impl FnOnce() + Send) {
+    let without_rights = || {
+        let rights = capabilities(None).unwrap();
+        set_capabilities(None, CapabilitySets { effective: CapabilitySet::empty(), ..rights })
+            .unwrap();
+        test();
+    };
+    std::thread::scope(|scope| drop(scope.spawn(without_rights)));
+}
+
+/// Linux tells only a file's owner whether anyone has it open.
+#[test]
+fn an_atomic_update_leaves_a_file_alone_unless_it_is_known_to_be_unused() {
+    let (_folder, path) = installed();
+    fs::set_permissions(&path, Permissions::from_mode(0o666)).unwrap();
+    std::os::unix::fs::chown(&path, Some(1234), None).unwrap();
+    as_a_plain_user(|| {
+        let mut sink = InPlaceSink::new(&path).unwrap().only_if_atomic();
+        assert!(download(&mut sink, &with_one_byte_changed()).is_err());
+    });
+    assert!(fs::read(&path).unwrap() == OLD);
+}
+
+#[test]
+fn no_update_in_place_takes_a_programs_special_mode_away() {
+    let (_folder, path) = installed();
+    fs::set_permissions(&path, Permissions::from_mode(0o6755)).unwrap();
+    let mode = || path.metadata().unwrap().permissions().mode() & 0o7777;
+    as_a_plain_user(|| {
+        let (sink, new) = (|| InPlaceSink::new(&path).unwrap(), with_one_byte_changed());
+        assert!(download(&mut sink().only_if_atomic(), &new).is_err());
+        assert!(fs::read(&path).unwrap() == OLD && mode() == 0o6755);
+        download(&mut sink(), &new).unwrap();
+        assert!(fs::read(&path).unwrap() == new && mode() == 0o6755);
+    });
+}
+
+#[test]
+fn an_atomic_update_spares_the_paused_download_of_another_version() {
+    let (folder, path) = installed();
+    hand_over(&mut InPlaceSink::new(&path).unwrap(), NEW, 2).unwrap();
+    let waiting = || fs::read(folder.path().join("game.partial-new")).ok();
+    let (before, mut other) = (waiting(), with_one_byte_changed());
+    other[BLOCK] = 9;
+    assert!(download(&mut InPlaceSink::new(&path).unwrap().only_if_atomic(), &other).is_err());
+    assert!(before.is_some() && waiting() == before);
+}
+
 #[test]
 fn a_folder_that_cannot_be_listed_takes_a_download_of_either_kind() {
     let (folder, path) = installed();
     let set_mode = |mode| fs::set_permissions(&folder, Permissions::from_mode(mode)).unwrap();
     set_mode(0o300);
-    let as_a_plain_user = || {
-        let rights = capabilities(None).unwrap();
-        set_capabilities(None, CapabilitySets { effective: CapabilitySet::empty(), ..rights })
-            .unwrap();
+    as_a_plain_user(|| {
         assert!(fs::read_dir(&folder).is_err());
         download(&mut InPlaceSink::new(&path).unwrap(), NEW).unwrap();
         assert!(fs::read(&path).unwrap() == NEW);
         download(&mut FileSink::new(&path).unwrap(), OLD).unwrap();
         assert!(fs::read(&path).unwrap() == OLD);
-    };
-    std::thread::scope(|scope| drop(scope.spawn(as_a_plain_user)));
+    });
     set_mode(0o700);
 }

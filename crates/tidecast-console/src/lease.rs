@@ -15,9 +15,23 @@ const F_SETSIG: libc::c_int = 10;
 pub struct Lease(Arc<File>);
 
 impl Lease {
-    /// Fails if the file is open or mapped anywhere else, in this process too, or is another user's.
-    pub fn take(file: Arc<File>) -> Option<Self> {
-        Self::ask(file).ok()
+    /// Fails with [`io::ErrorKind::WouldBlock`] if the file is open or mapped anywhere else, in this process
+    /// too. Any other error means that Linux won't tell: it tells only the owner and root, on a local file system.
+    pub fn take(file: Arc<File>) -> io::Result<Self> {
+        // NFS and SMB refuse a lease in the same words whenever the server has granted none.
+        let is_local = crate::page_cache::is_on_local_disk(&file)
+            || rustix::fs::fstatfs(&file).is_ok_and(|it| {
+                [libc::TMPFS_MAGIC, libc::OVERLAYFS_SUPER_MAGIC, libc::FUSE_SUPER_MAGIC]
+                    .contains(&it.f_type)
+            });
+        // A child that this program is starting has its files open for a moment.
+        for pause in [10, 100, 400].into_iter().filter(|_| is_local) {
+            match Self::ask(file.clone()) {
+                Err(error) if is_held(&error) => thread::sleep(Duration::from_millis(pause)),
+                outcome => return outcome,
+            }
+        }
+        Self::ask(file).map_err(|error| if is_local { error } else { io::Error::other(error) })
     }
 
     fn ask(file: Arc<File>) -> io::Result<Self> {
@@ -30,29 +44,15 @@ impl Lease {
         control(&file, libc::F_SETOWN, 0);
         Ok(Self(file))
     }
-
-    /// Whether nobody has tried to open or cut the file since.
-    pub fn is_intact(&self) -> bool {
-        control(&self.0, libc::F_GETLEASE, 0) == libc::F_WRLCK
-    }
 }
 
-/// Whether the file is open or mapped anywhere else, even by another user or in another namespace.
-/// Linux tells only its owner and root, and only on a local file system.
+/// Whether the file is known to be open or mapped anywhere else, even by another user or in another namespace.
 pub fn is_open_elsewhere(file: File) -> bool {
-    // NFS and SMB refuse a lease in the same words whenever the server has granted none.
-    let is_local = crate::page_cache::is_on_local_disk(&file)
-        || rustix::fs::fstatfs(&file).is_ok_and(|it| {
-            [libc::TMPFS_MAGIC, libc::OVERLAYFS_SUPER_MAGIC, libc::FUSE_SUPER_MAGIC]
-                .contains(&it.f_type)
-        });
-    let file = Arc::new(file);
-    // A child that this program is starting has its files open for a moment.
-    is_local
-        && [0, 10, 100, 400].into_iter().all(|pause| {
-            thread::sleep(Duration::from_millis(pause));
-            Lease::ask(file.clone()).is_err_and(|error| error.kind() == io::ErrorKind::WouldBlock)
-        })
+    Lease::take(file.into()).is_err_and(|error| is_held(&error))
+}
+
+fn is_held(error: &io::Error) -> bool {
+    error.kind() == io::ErrorKind::WouldBlock
 }
 
 impl Drop for Lease {

@@ -137,11 +137,6 @@ impl WaitingBlocks {
         (checksum(&bytes) == expected).then_some(bytes).ok_or_else(changed)
     }
 
-    /// Leaves no file behind for the sake of a single block.
-    pub fn forget_if_alone(&mut self) -> io::Result<()> {
-        self.layout.filter(|_| self.slots.len() == 1).map_or(Ok(()), |layout| self.finish(&layout))
-    }
-
     /// Says that the file is now this object. A paused download of another version stays.
     pub fn finish(&mut self, layout: &Layout) -> io::Result<()> {
         if self.layout.is_none_or(|own| own.object() == layout.object()) {

@@ -4,11 +4,13 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
+use rustix::fs::{FallocateFlags, fallocate, statvfs, syncfs};
 use tempfile::TempDir;
 use tidecast_testing::{system, unmount};
 
 /// An ext4 file system as `mkfs` makes it, with blocks kept for root. It needs private mounts.
-pub struct Disk(TempDir, &'static str);
+/// Its fields are its folder, its mount options, and whether it is thin.
+pub struct Disk(TempDir, &'static str, bool);
 
 impl Disk {
     pub fn new(bytes: u64) -> Self {
@@ -16,7 +18,53 @@ impl Disk {
     }
 
     pub fn with(bytes: u64, mount_options: &'static str) -> Self {
-        let disk = Self(TempDir::new().unwrap(), mount_options);
+        Self::make(TempDir::new().unwrap(), bytes, mount_options)
+    }
+
+    /// One whose image is sparse and in memory, so that it can [fail writes](Self::fail_writes).
+    pub fn thin(bytes: u64, mount_options: &'static str) -> Self {
+        let folder = TempDir::new().unwrap();
+        let image = folder.path().join("image");
+        system(&format!("mount -t tmpfs -o size={bytes} thin {}", folder.path().display()));
+        let mut disk = Self::make(folder, bytes, mount_options);
+        disk.2 = true;
+        // Only the free blocks are holes, so the journal goes on working.
+        system(&format!("fallocate -l {bytes} {}", image.display()));
+        system(&format!("fstrim {}", disk.root().display()));
+        disk
+    }
+
+    /// Makes a hole of each block that starts with these bytes, so that the next write to it can fail too.
+    pub fn wear_out(&self, bytes: &[u8]) {
+        let path = self.0.path().join("image");
+        let image = fs::File::options().write(true).open(&path).unwrap();
+        let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
+        for (block, found) in (0..).zip(fs::read(&path).unwrap().chunks(4096)) {
+            if found.starts_with(bytes) {
+                fallocate(&image, flags, block * 4096, 4096).unwrap();
+            }
+        }
+    }
+
+    /// A failed write of the file system's own stops it until the next mount.
+    pub fn has_stopped(&self) -> bool {
+        let probe = fs::File::create(self.root().join("probe"));
+        probe.and_then(|probe| probe.sync_all()).is_err()
+    }
+
+    /// Fails each write to a block that has had none yet, those in the page cache too, while `during` runs.
+    pub fn fail_writes<T>(&self, during: impl FnOnce() -> T) -> T {
+        let (filler, figures) = (self.0.path().join("filler"), statvfs(self.0.path()).unwrap());
+        let _ends_when_it_is_full =
+            fs::write(&filler, vec![0; (figures.f_bavail * figures.f_frsize) as usize]);
+        let outcome = during();
+        let _fails_too = syncfs(fs::File::open(self.root()).unwrap());
+        fs::remove_file(filler).unwrap();
+        outcome
+    }
+
+    fn make(folder: TempDir, bytes: u64, mount_options: &'static str) -> Self {
+        let disk = Self(folder, mount_options, false);
         let image = disk.0.path().join("image");
         fs::File::create(&image).unwrap().set_len(bytes).unwrap();
         system(&format!("mkfs.ext4 -q -b 4096 {}", image.display()));
@@ -38,7 +86,7 @@ impl Disk {
         let _ = fs::remove_file(&filler);
         self.sync();
         if let Some(bytes) = bytes {
-            let figures = rustix::fs::statvfs(self.root()).unwrap();
+            let figures = statvfs(self.root()).unwrap();
             let room = figures.f_bavail * figures.f_frsize + taken(&self.folder());
             system(&format!("fallocate -l {} {}", room - bytes, filler.display()));
         }
@@ -90,6 +138,9 @@ fcntl.ioctl(os.open(sys.argv[1], os.O_RDONLY), 0x8004587d, struct.pack('I', 2))"
 impl Drop for Disk {
     fn drop(&mut self) {
         system(&format!("umount --lazy {}", self.root().display()));
+        if self.2 {
+            system(&format!("umount --lazy {}", self.0.path().display()));
+        }
     }
 }
 
