@@ -44,7 +44,7 @@ pub enum Status {
     InTheWay = 14,
     /// The folder holds a build that has nothing to do with this one. See the option `replace`.
     AnotherGame = 15,
-    /// A limit on the process's memory leaves too little for a download.
+    /// The process has too little memory left for a download. A new one resumes once there is more.
     NoMemory = 16,
     /// The fleet refused, for a reason that has no status of its own, such as a full edge.
     Refused = 100,

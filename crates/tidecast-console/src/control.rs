@@ -6,7 +6,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use tidecast_net::Waker;
 use tidecast_wire::ids::BlockIndex;
 
-use crate::{Progress, Tokens};
+use crate::{Progress, Tokens, halt};
 
 /// A handle on a [`crate::Download`]. Changes take effect within a tenth of a second.
 #[derive(Clone, Default)]
@@ -53,7 +53,7 @@ impl Control {
 
     /// Whether [`Self::cancel`] has been called.
     pub fn is_cancelled(&self) -> bool {
-        self.shared().wishes.cancelled
+        self.shared().wishes.cancelled || halt::is_on()
     }
 
     /// Limits multicast and unicast together, in bits a second of whole IP packets.
@@ -150,7 +150,8 @@ impl Control {
         }
         shared.waiting_for_sink = waiting_for_sink;
         let forgotten = std::mem::take(&mut shared.wishes.forgotten);
-        Wishes { forgotten, ..shared.wishes.clone() }
+        let cancelled = shared.wishes.cancelled || halt::is_on();
+        Wishes { forgotten, cancelled, ..shared.wishes.clone() }
     }
 
     fn change(&self, change: impl FnOnce(&mut Wishes)) {

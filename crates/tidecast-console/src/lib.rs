@@ -13,6 +13,8 @@ mod driver;
 mod expiry;
 mod file_sink;
 #[doc(hidden)]
+pub mod halt;
+#[doc(hidden)]
 pub mod index_mark;
 mod intake;
 mod last_report;

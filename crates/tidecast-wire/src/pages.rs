@@ -1,6 +1,5 @@
 //! Large buffers that come straight from the system.
 
-use std::alloc::{Layout, handle_alloc_error};
 use std::ops::{Deref, DerefMut};
 use std::ptr::NonNull;
 use std::sync::Arc;
@@ -9,12 +8,19 @@ use memmap2::MmapMut;
 
 /// The size of a huge page.
 pub const HUGE_PAGE: usize = 2 << 20;
+const PAGE: usize = 4096;
 
 /// Zeroed bytes that start on a page, as vector loads and direct I/O like. A large buffer asks for
 /// huge pages, which save a fault, a TLB entry and a piece of each disk request for every 4 KiB.
 pub struct Pages {
-    map: MmapMut,
+    memory: Memory,
     length: usize,
+}
+
+enum Memory {
+    Mapped(MmapMut),
+    /// With the offset of its first page. The program's allocator may have a reserve when the system has no more.
+    Allocated(Vec<u8>, usize),
 }
 
 impl Pages {
@@ -23,14 +29,18 @@ impl Pages {
         let alignment = if length < HUGE_PAGE { 1 } else { HUGE_PAGE };
         let rounded = length.next_multiple_of(alignment);
         // Linux aligns this by itself since 6.7. Spare room for that would count against `ulimit -v`.
-        let map = MmapMut::map_anon(rounded).unwrap_or_else(|_| {
-            handle_alloc_error(Layout::array::<u8>(length).expect("the length is in range"))
-        });
+        let Ok(map) = MmapMut::map_anon(rounded) else { return Self::allocated(length) };
         #[cfg(target_os = "linux")]
         if alignment == HUGE_PAGE {
             let _only_advice = map.advise(memmap2::Advice::HugePage);
         }
-        Self { map, length }
+        Self { memory: Memory::Mapped(map), length }
+    }
+
+    fn allocated(length: usize) -> Self {
+        let bytes = vec![0; length + PAGE];
+        let start = bytes.as_ptr().align_offset(PAGE);
+        Self { memory: Memory::Allocated(bytes, start), length }
     }
 
     /// Cuts it into parts of `length` bytes, each with an owner of its own. The memory goes with the last.
@@ -76,13 +86,19 @@ impl Deref for Pages {
     type Target = [u8];
 
     fn deref(&self) -> &[u8] {
-        &self.map[..self.length]
+        match &self.memory {
+            Memory::Mapped(map) => &map[..self.length],
+            Memory::Allocated(bytes, start) => &bytes[*start..][..self.length],
+        }
     }
 }
 
 impl DerefMut for Pages {
     fn deref_mut(&mut self) -> &mut [u8] {
-        &mut self.map[..self.length]
+        match &mut self.memory {
+            Memory::Mapped(map) => &mut map[..self.length],
+            Memory::Allocated(bytes, start) => &mut bytes[*start..][..self.length],
+        }
     }
 }
 
@@ -92,6 +108,13 @@ mod tests {
 
     #[test]
     fn a_huge_page_takes_no_more_addresses_than_it_has_bytes() {
-        assert_eq!(Pages::new(HUGE_PAGE).map.len(), HUGE_PAGE);
+        let pages = Pages::new(HUGE_PAGE);
+        assert!(matches!(pages.memory, Memory::Mapped(map) if map.len() == HUGE_PAGE));
+    }
+
+    #[test]
+    fn pages_from_the_allocator_start_on_a_page_too() {
+        let pages = Pages::allocated(5000);
+        assert!(pages.as_ptr().addr().is_multiple_of(PAGE) && *pages == [0; 5000]);
     }
 }

@@ -10,8 +10,8 @@ use tidecast_console::{self as console, Control, Sink};
 
 use super::client::Client;
 use super::file::{File, failure};
-use super::optional_path;
 use super::storage::{OwnStorage, Storage};
+use super::{optional_path, reserve};
 use crate::arguments::{create, read_struct, required, size, text, write_struct};
 use crate::event::{Event, Happening};
 use crate::options::Options;
@@ -39,6 +39,7 @@ pub unsafe extern "C" fn tidecast_download_new(
     let make = || unsafe {
         let (client, options) = (required(client, "client")?, read_struct(options, "options")?);
         let has_room_for_channels = super::memory::fit(client.line.extra_memory() as u64)?;
+        reserve::set_aside();
         let wanted = console::Options {
             profile: client.profile.clone(),
             token: text(options.token, "token")?.to_owned(),
@@ -141,10 +142,10 @@ unsafe fn run(
     }
     let (download, _) = handle.start()?;
     let events = &mut |event| handle.listener.tell(event);
-    let layout = match sink {
-        Some(sink) => download.run(sink, events)?.layout,
-        None => download.look_up(events)?,
-    };
+    let layout = reserve::guarding(|| match sink {
+        Some(sink) => Ok(download.run(sink, events)?.layout),
+        None => Ok(download.look_up(events)?),
+    })?;
     // SAFETY: the header's rules.
     if title.is_null() { Ok(()) } else { unsafe { write_struct(title, (&layout).into(), "title") } }
 }

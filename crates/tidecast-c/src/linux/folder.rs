@@ -78,7 +78,8 @@ unsafe fn run(
         let handle = required(download, "download")?;
         let (_, install) = handle.start()?;
         handle.is_install.store(true, Relaxed);
-        let installed = work(install, path, &mut |event| handle.listener.tell(event))?;
+        let events = &mut |event| handle.listener.tell(event);
+        let installed = super::reserve::guarding(|| Ok(work(install, path, events)?))?;
         if !hash.is_null() {
             // SAFETY: it has 32 bytes.
             unsafe { hash.cast::<[u8; 32]>().write(installed.build.0) };

@@ -1,17 +1,18 @@
 //! Fits a download into what its application has left under a limit such as `ulimit -v`.
 //!
-//! An allocation that fails ends the process, so a download must be refused before it begins.
+//! A download that would only run out of memory is refused before it begins.
 
 use std::fs;
 
 use rustix::process::{Resource, getrlimit};
 
+use super::reserve::{self, RESERVE};
 use crate::status::{Result, Status};
 
-/// The blocks that may wait for a slow disk, and a decode of rows that are on it.
+/// The blocks that may wait for a slow disk, and the reserve.
 const LEAST: u64 = 128 << 20;
 /// With channels, rows also gather in memory before they are written.
-const FOR_CHANNELS: u64 = 240 << 20;
+const FOR_CHANNELS: u64 = (240 << 20) + RESERVE as u64;
 /// glibc would reserve 64 MiB of addresses for each thread's heap. It gets one heap for so much room.
 const FOR_A_HEAP: u64 = 1 << 30;
 
@@ -21,6 +22,7 @@ pub fn fit(offered: u64) -> Result<bool> {
     let Some(room) = addresses.into_iter().chain(left(Resource::Data, "VmData:")).min() else {
         return Ok(true);
     };
+    let room = room + reserve::taken() as u64;
     if room < LEAST {
         let (room, least) = (room >> 20, LEAST >> 20);
         let why =

@@ -7,6 +7,7 @@ mod file;
 mod folder;
 mod memory;
 mod paused;
+pub(crate) mod reserve;
 mod storage;
 
 use std::ffi::{OsStr, c_char};

@@ -84,6 +84,8 @@ pub unsafe extern "C" fn tidecast_receiver_new(
                 "sets `on_event` or `old_version`, which a receiver lacks",
             ));
         }
+        #[cfg(target_os = "linux")]
+        crate::linux::reserve::set_aside();
         let (mut edges, mut unresolved) = (Vec::new(), Vec::new());
         for edge in profile.edges.iter().cloned() {
             match edge {
