@@ -252,7 +252,8 @@ impl<'a> Driver<'a> {
         let lacks_token = self.client.lacks_token(now());
         let is_put_off = self.client.awaits_release();
         let may_fetch = !lacks_token && !is_put_off;
-        let lacks_wanted = lacks_wanted && may_fetch;
+        // It needs a share of any cap for the blocks that it fetches if its decodes are late.
+        let lacks_wanted = (lacks_wanted || stands_aside && has_all && !wishes.paused) && may_fetch;
         let claim = Claim {
             is_ready: total_bytes > 0 && may_fetch && !wishes.paused && !stands_aside,
             stands_aside,

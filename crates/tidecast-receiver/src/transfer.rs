@@ -197,9 +197,10 @@ impl Transfer {
             .min()
     }
 
-    /// Whether it lacks a block that it is to fetch now, and that no decode is about to bring.
+    /// Whether it lacks a block that it is to fetch now, or that it will fetch if decodes are late.
     pub fn lacks_blocks(&self, wanted: &Wanted) -> bool {
         self.ledger.needed_rows() > 0 && (wanted.has_line() || wanted.is_owed_any())
+            || self.ledger.awaits_only_decodes()
     }
 
     /// Whether the application, if it `wants` the hash list, or a decode is waiting for that.

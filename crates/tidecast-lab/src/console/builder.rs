@@ -186,10 +186,9 @@ fn causes(time: &TimeSpent) -> BTreeMap<String, f32> {
 mod tests {
     use super::*;
 
-    /// A known issue: the console has all its rows, and it is the lab that holds it up.
+    /// A console that waits for a decode is to fetch blocks meanwhile.
     #[test]
-    #[should_panic(expected = "a silence of 21 s")]
-    fn a_wait_for_a_turn_to_decode_is_not_silence() {
+    fn a_wait_for_a_turn_to_decode_excuses_no_silence() {
         let mut builder = RecordBuilder::new(0, Time::default(), None);
         for (second, entry) in [
             (0, LogEntry::Started),
@@ -202,6 +201,6 @@ mod tests {
         let record = builder.finish(Duration::from_secs(30), false);
         assert_eq!(record.outcome, Outcome::Complete);
         let silence = record.observations.longest_silence(|_| 0.0);
-        assert!(silence < 10.0, "a silence of {silence} s");
+        assert_eq!(silence, 21.0);
     }
 }

@@ -52,6 +52,8 @@ pub(crate) struct Ledger {
     pub obsolete: Vec<Generation>,
     /// Whether a block is of use even while its generation waits to be decoded.
     pub races_decodes: bool,
+    /// The one block for which that is so anyway, since a decode is late.
+    overtaking: Option<BlockIndex>,
     /// Sums over all generations.
     needed_rows: u64,
     received_bytes: u64,
@@ -104,6 +106,7 @@ impl Ledger {
             ready,
             obsolete,
             races_decodes: false,
+            overtaking: None,
             needed_rows,
             received_bytes,
             answers: Vec::new(),
@@ -125,6 +128,11 @@ impl Ledger {
     /// Whether every block is proven, and no decode is under way.
     pub fn is_complete(&self) -> bool {
         self.have.is_full() && self.undecoded() == 0
+    }
+
+    /// Whether it lacks blocks, and has all the rows for them.
+    pub fn awaits_only_decodes(&self) -> bool {
+        self.needed_rows == 0 && !self.have.is_full()
     }
 
     /// How many generations have enough rows, and no outcome of a decode yet.
@@ -259,7 +267,15 @@ impl Ledger {
     /// Whether a block would be of any use.
     pub fn needs(&self, block: BlockIndex) -> bool {
         !self.have.contains(block)
-            && (self.races_decodes || self.needed(self.coding.generation_of(block)) > 0)
+            && (self.races_decodes
+                || self.overtaking == Some(block)
+                || self.needed(self.coding.generation_of(block)) > 0)
+    }
+
+    /// Picks a block that is to be fetched though a decode would bring it.
+    pub fn overtake_decodes(&mut self) -> Option<BlockIndex> {
+        self.overtaking = self.have.next_absent_in(0..self.layout.blocks());
+        self.overtaking
     }
 
     pub fn add_block(&mut self, block: BlockIndex) {

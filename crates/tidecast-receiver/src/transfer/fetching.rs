@@ -13,6 +13,9 @@ use crate::policy::{Turn, Wanted};
 use crate::stall::STALL;
 use crate::tuning::MARGIN;
 
+/// A console that has only decodes left fetches a block after this long with none. That comes before it would complain.
+const LATE_DECODE: Duration = STALL.saturating_sub(Duration::from_millis(500));
+
 impl Transfer {
     /// Orders wanted blocks, then those that channels are not to bring.
     pub(super) fn fetch(
@@ -27,7 +30,9 @@ impl Transfer {
             return self.fetches.cancel(outbox);
         }
         let (total_bps, free_bps) = self.budget(allowed);
+        let is_late = self.ledger.awaits_only_decodes() && waited >= LATE_DECODE;
         let allowance_bps = match wanted.turn {
+            _ if is_late => self.lines.0,
             Turn::Waiting { borrowed_bps } => (borrowed_bps as f64).max(MARGIN * self.lines.0),
             Turn::Own { .. } if wanted.is_on_top => self.lines.1.min(self.unicast_cap(allowed)),
             Turn::Own { .. } => {
@@ -56,7 +61,10 @@ impl Transfer {
             }
         }
         let room = goal - self.fetches.on_order();
-        if self.is_by_unicast && room > 0 {
+        if is_late && room > 0 && self.fetches.on_order() == 0 {
+            let block = self.ledger.overtake_decodes();
+            block.into_iter().for_each(|block| self.fetches.order(block, &self.ledger));
+        } else if self.is_by_unicast && room > 0 {
             self.fetches.order_any(room, &self.ledger);
         } else if wanted.has_line() && room > 0 {
             self.fetches.order_leftovers(room, &self.ledger);

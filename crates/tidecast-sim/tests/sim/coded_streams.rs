@@ -71,6 +71,23 @@ fn edges_that_send_wrong_rows_waste_time_and_cause_no_wrong_byte() {
     assert!(outcome.failed_decodes.1 > 0);
 }
 
+/// The decode takes 35 s, as on a starved processor or behind other consoles' turns.
+#[test]
+fn a_wait_for_a_decode_is_no_silence_and_costs_few_blocks() {
+    let calm = Scenario { decode_rate: 2e5, ..Scenario::steady(3, 1) };
+    let outcome = run(&calm, false).unwrap();
+    assert!(outcome.longest_silence < Duration::from_secs(5) && outcome.refusals == 0);
+    assert!(outcome.blocks_sent[0] < calm.length / 20, "{:?}", outcome.blocks_sent);
+    let (at, lasts) = (Duration::from_secs(42), Duration::from_secs(60));
+    let without_the_line = Fault { at, lasts, trouble: Trouble::WaitForTurn(0) };
+    let outcome = run(&Scenario { faults: vec![without_the_line], ..calm.clone() }, false).unwrap();
+    assert!(outcome.intake[0][47..53].iter().any(|second| second.needed_bytes > 0));
+    for edge in 0..3 {
+        let death = Fault { at, lasts, trouble: Trouble::KillEdges(vec![edge], Disk::Kept) };
+        run(&Scenario { faults: vec![death], ..calm.clone() }, false).unwrap();
+    }
+}
+
 #[test]
 fn a_console_that_is_killed_in_its_decode_needs_no_rows_again() {
     let mut scenario = Scenario { decode_rate: 2e6, ..Scenario::steady(3, 1) };
