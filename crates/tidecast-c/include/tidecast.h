@@ -58,7 +58,7 @@ enum tidecast_status
     TIDECAST_STATUS_IN_THE_WAY = 14,
     // The folder holds a build that has nothing to do with this one. See the option `replace`.
     TIDECAST_STATUS_ANOTHER_GAME = 15,
-    // A limit on the process's memory leaves too little for a download.
+    // The process has too little memory left for a download. A new one resumes once there is more.
     TIDECAST_STATUS_NO_MEMORY = 16,
     // The fleet refused, for a reason that has no status of its own, such as a full edge.
     TIDECAST_STATUS_REFUSED = 100,

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
-"""The C library ends its application, if the memory that a download began with has gone when it is needed.
+"""The C library's application lives, if the memory that a download began with has gone when it is needed.
 
-Expected: the download finishes or gives an error. With CONTROL=1 the memory stays.
+The download finishes or gives an error, and the next one finishes. It must pass. With CONTROL=1 the memory stays.
 Usage, as root: SCRIPT TIDECAST PREFIX
 """
 
@@ -23,6 +23,9 @@ def body():
     code, words = end(process)
     if code < 0:
         bug(f"signal {-code} ended the application: {words}")
+    code, words = end(start_example())
+    if code != 0 or Path("pack").read_bytes() != Path("source").read_bytes():
+        bug(f"the next download gave {code}: {words}")
     fine("the application lived")
 
 

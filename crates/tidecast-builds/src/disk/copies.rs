@@ -7,8 +7,6 @@ use std::fs::File;
 use std::io::{self, ErrorKind, Read, Write};
 use std::os::unix::fs::MetadataExt;
 use std::sync::Arc;
-use std::thread::sleep;
-use std::time::Duration;
 
 use cap_std::fs::{Dir, OpenOptions};
 use tidecast_console::lease::Lease;
@@ -37,14 +35,14 @@ fn copy(top: &Dir, paths: [&str; 2], (from, to): (Place, Place)) -> io::Result<b
     let source = (found.is_file() && found.len() <= MAX_BYTES).then(|| from.0.open(from.1).ok());
     let Some(source) = source.flatten().map(|it| Arc::new(it.into_std())) else { return Ok(false) };
     // A program that has it open would go on writing to the original.
-    let Some(_nobody_else_has_it) = lease(&source) else { return Ok(false) };
+    let Some(_nobody_else_has_it) = Lease::take(source.clone()).ok() else { return Ok(false) };
     let found = source.metadata()?;
     if write_note(top, paths).ok() != Some(found.uid()) {
         return Ok(false);
     }
     let file = to.0.open_with(to.1, OpenOptions::new().write(true).create_new(true))?;
     let file = Arc::new(file.into_std());
-    let lease = lease(&file);
+    let lease = Lease::take(file.clone()).ok();
     if lease.is_none() || file.metadata()?.len() > 0 {
         return Err(ErrorKind::AlreadyExists.into());
     }
@@ -63,14 +61,6 @@ fn write_note(top: &Dir, paths: [&str; 2]) -> io::Result<u32> {
     note.write_all(paths.join("\0").as_bytes())?;
     note.sync_all()?;
     Ok(note.metadata()?.uid())
-}
-
-/// A child that this program is starting, or an indexer, has a file open for a moment.
-fn lease(file: &Arc<File>) -> Option<Lease> {
-    [0, 10, 100].into_iter().find_map(|pause| {
-        sleep(Duration::from_millis(pause));
-        Lease::take(file.clone())
-    })
 }
 
 /// Removes the start of a copy that a kill or a power cut has left. Its original is still there.

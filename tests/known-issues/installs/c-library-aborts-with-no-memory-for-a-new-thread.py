@@ -1,0 +1,36 @@
+#!/usr/bin/env python3
+"""The C library ends its application, if the last bytes of memory go just as one of its threads starts.
+
+That takes another thread which seizes whatever is freed. A preloaded `calloc` stands in for that, and fails
+in each thread that has just been named "network".
+Expected: the download finishes or gives an error. With CONTROL=1 nothing is preloaded.
+Usage, as root: SCRIPT TIDECAST PREFIX
+"""
+
+from pathlib import Path
+
+from c_lib import prepare, publish_pack, start_example
+from folders_lib import CONTROL, bug, end, fine, main, sh
+
+NO_MEMORY = """
+#include <pthread.h>
+#include <string.h>
+void *__libc_calloc(size_t, size_t);
+static __thread int is_starved;
+int pthread_setname_np(pthread_t thread, const char *name) { is_starved = !strcmp(name, "network"); return 0; }
+void *calloc(size_t count, size_t size) { return is_starved ? 0 : __libc_calloc(count, size); }
+"""
+
+
+def body():
+    prepare()
+    publish_pack()
+    Path("starve.c").write_text(NO_MEMORY)
+    sh("cc", "-shared", "-fPIC", "starve.c", "-o", "starve.so")
+    code, words = end(start_example(*[] if CONTROL else ["env", "LD_PRELOAD=./starve.so"]))
+    if code < 0:
+        bug(f"signal {-code} ended the application: {words}")
+    fine("the application lived")
+
+
+main(body)
