@@ -3,7 +3,6 @@
 //! The new file is filled under a lease, so a game that opens it meanwhile waits, and then writes last.
 //! A note in the work folder names the copy until it is whole.
 
-use std::fs::File;
 use std::io::{self, ErrorKind, Read, Write};
 use std::os::unix::fs::MetadataExt;
 use std::sync::Arc;
@@ -35,7 +34,7 @@ fn copy(top: &Dir, paths: [&str; 2], (from, to): (Place, Place)) -> io::Result<b
     let source = (found.is_file() && found.len() <= MAX_BYTES).then(|| from.0.open(from.1).ok());
     let Some(source) = source.flatten().map(|it| Arc::new(it.into_std())) else { return Ok(false) };
     // A program that has it open would go on writing to the original.
-    let Some(_nobody_else_has_it) = Lease::take(source.clone()).ok() else { return Ok(false) };
+    let Ok(_nobody_else_has_it) = Lease::take(source.clone()) else { return Ok(false) };
     let found = source.metadata()?;
     if write_note(top, paths).ok() != Some(found.uid()) {
         return Ok(false);

@@ -14,7 +14,7 @@ use tidecast_console::halt;
 use crate::status::{Result, Status};
 
 /// It has room for a decoder, and for what arrives until a download has stopped. It takes only addresses until then.
-pub const RESERVE: usize = 64 << 20;
+pub(super) const RESERVE: usize = 64 << 20;
 /// This is given back when memory runs out. The C library and AWS-LC allocate by themselves, and may abort too.
 const BALLAST: usize = 2 << 20;
 
