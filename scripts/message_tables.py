@@ -18,7 +18,7 @@ DEFINITION = re.compile(
 )
 MEMBER = re.compile(r"((?:^ +///.*\n)*)(?:^ +#\[\w+.*\n)*?^( +)#\[(?:cbor\()?n\((\d+)\)(.*)\n +(?:pub\S* )?(.*)", re.M)
 NAMES = {
-    r"u\d+|usize|BlockIndex|ChannelIndex|LayerIndex|LinkIndex|EdgeId|Generation": "integer",
+    r"u\d+|usize|BlockIndex|ChannelIndex|LayerIndex|LinkIndex|EdgeId|Generation|TitleNumber": "integer",
     r"bool": "boolean",
     r"LayerSet": "layers",
     r"String|Name": "text",

@@ -89,6 +89,7 @@ impl Edge {
                 let outcomes = self.stats.settled_outcomes();
                 let mut titles = TitleStatus::gather(&self.fleet, &self.store, &self.stats);
                 for title in &mut titles {
+                    title.crowd = self.stats.census.settled_title(&title.name).map(Box::new);
                     title.completed = outcomes.titles.get(&title.name).copied().unwrap_or(0);
                     title.failed = outcomes.failed_titles.get(&title.name).copied().unwrap_or(0);
                 }

@@ -13,7 +13,7 @@ use crate::Stats;
 const FILE_NAMES: [&str; 3] = ["traffic", "downloads", "crowds"];
 /// Has the number of the edge that counted them.
 const OWNER: &str = "counted-by";
-/// The most that a crash loses of them.
+/// The most that a crash loses of them, if no other edge keeps running.
 pub(crate) const SAVE_EVERY: Duration = Duration::from_secs(1);
 
 /// When this machine's clock began, since 1970.
@@ -44,10 +44,7 @@ pub(crate) fn load(data_dir: &Path, edge: EdgeId, stats: &Stats) {
         *ORIGIN,
         tidecast_net::now(),
     );
-    // On a new disk this stays unset, until the other edges have been asked for their copies.
-    if FILE_NAMES.iter().any(|name| data_dir.join(name).exists()) {
-        stats.census.earlier.get_or_init(|| serde_json::from_str(&crowds).unwrap_or_default());
-    }
+    stats.census.set_earlier(serde_json::from_str(&crowds).unwrap_or_default());
 }
 
 pub(crate) async fn keep_saved(data_dir: Arc<Path>, stats: Arc<Stats>) {

@@ -442,6 +442,7 @@ impl DownloadState {
 
     pub(crate) fn note_acknowledged(&mut self) {
         self.reporter.acknowledged();
+        self.last_report.iter_mut().for_each(|report| report.is_acknowledged = true);
     }
 
     pub(crate) fn is_path_full(&self) -> bool {

@@ -10,7 +10,7 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use tidecast_wire::catalogue::{EPOCH_LENGTH, KEY_LEAD};
 use tidecast_wire::message::{CALM_REPORTS, Measurements, PROMPT_REPORTS, Reported, Request};
-use tidecast_wire::time::Time;
+use tidecast_wire::time::{FleetTime, Time};
 
 use crate::link_news::LinkNews;
 use crate::outbox::Outbox;
@@ -36,6 +36,8 @@ pub(crate) struct Reporter {
     reported: Reported,
     /// Whether it has had an edge before the present one.
     has_moved: bool,
+    /// The time in its latest edge's offer, and whether that edge was its first.
+    offered: Option<(FleetTime, bool)>,
     next_report: Time,
     /// The end of the keys about which the edge was last checked on.
     nudged_for: Time,
@@ -53,6 +55,7 @@ impl Reporter {
             told: None,
             reported: Reported::default(),
             has_moved: false,
+            offered: None,
             next_report: now,
             nudged_for: now,
             link_news: LinkNews::default(),
@@ -84,9 +87,21 @@ impl Reporter {
     }
 
     /// Answers an offer with where to count from.
-    pub fn tell_of_earlier_edges(&mut self, completions: u8, outbox: &mut Outbox) {
+    pub fn tell_of_earlier_edges(
+        &mut self,
+        offered: FleetTime,
+        completions: u8,
+        outbox: &mut Outbox,
+    ) {
+        let (offered, was_first) = self.offered.replace((offered, !self.has_moved)).unzip();
         if self.has_moved {
-            outbox.send(Request::Moved(Reported { completions, ..self.reported }));
+            let was_first = was_first == Some(true);
+            outbox.send(Request::Moved(Reported {
+                completions,
+                offered,
+                was_first,
+                ..self.reported
+            }));
         }
     }
 

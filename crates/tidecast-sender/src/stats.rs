@@ -1,5 +1,7 @@
 //! What an edge counts about itself.
 
+mod copies;
+
 use std::collections::BTreeMap;
 use std::sync::{Mutex, MutexGuard};
 use std::time::Duration;
@@ -10,11 +12,13 @@ use tidecast_wire::refusal::Refusal;
 use tidecast_wire::time::Time;
 use tidecast_wire::title_id::TitleId;
 
+pub use self::copies::News;
 pub use crate::base::admissions::Admissions;
 pub use crate::base::count::Count;
 use crate::base::faults::Faults;
 use crate::base::lock::lock;
 use crate::census::Census;
+use crate::census::stays::Arrivals;
 use crate::links::{LinkStatus, LiveLinks, OutcomeCounter, Outcomes, Relays, SavedOutcomes};
 
 /// An edge that has been silent for this long no longer holds the fleet to its limit on memory.
@@ -46,6 +50,10 @@ macro_rules! stats {
             /// For each edge whose memory is limited, as it last said, and when.
             max_revoked: Mutex<BTreeMap<EdgeId, Heard>>,
             outcomes: Mutex<OutcomeCounter>,
+            arrivals: Mutex<Arrivals>,
+            /// How many copies of the counts have been taken, and the last that another edge has.
+            copies_taken: Count,
+            copy_kept: Count,
             refusals_by_reason: Mutex<BTreeMap<String, u64>>,
             /// How its own consoles are getting on.
             pub census: Census,
@@ -128,6 +136,8 @@ stats! {
     Counter invitations,
     /// Bytes that this edge's consoles received, by its own unicast and their reports of channels and relays.
     Counter delivered_bytes,
+    /// More such bytes, of consoles that have lately come from other edges, which may have counted them too.
+    Gauge provisional_delivered_bytes,
     /// Bytes of channel packets and unicast that it sent before it last started.
     Gauge earlier_sent_bytes,
     /// Bytes that its consoles received before it last started.
@@ -151,11 +161,6 @@ impl Stats {
         self.outcome_counter().total()
     }
 
-    /// The same, with no link's counts.
-    pub fn outcomes_of_titles(&self) -> Outcomes {
-        self.outcome_counter().total_of_titles()
-    }
-
     /// Every link that has had consoles on this edge, worst first.
     pub fn link_statuses(&self, outcomes: &Outcomes) -> Vec<LinkStatus> {
         self.links.statuses(outcomes, &self.census)
@@ -176,9 +181,9 @@ impl Stats {
         self.outcome_counter().restore(saved, origin, now);
     }
 
-    /// The same from only the sums.
-    pub fn set_earlier_outcomes(&self, outcomes: Outcomes) {
-        self.outcome_counter().earlier = outcomes;
+    /// Adds more from then, of which it has only the sums.
+    pub fn add_earlier_outcomes(&self, more: Outcomes) {
+        self.outcome_counter().earlier.add(more);
     }
 
     /// How many revoked consoles fit in an edge's memory, if that is known to be limited and the edge is not gone.
@@ -213,6 +218,7 @@ impl StatsSnapshot {
 
     /// Bytes that consoles received, through restarts.
     pub fn total_delivered_bytes(&self) -> u64 {
-        self.earlier_delivered_bytes.saturating_add(self.delivered_bytes)
+        let since = self.delivered_bytes.saturating_add(self.provisional_delivered_bytes);
+        self.earlier_delivered_bytes.saturating_add(since)
     }
 }

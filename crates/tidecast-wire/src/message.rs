@@ -229,6 +229,12 @@ pub struct Reported {
     /// How often it has reported its completion, with no [`Notice::Counted`] in return.
     #[n(3)]
     pub completions: u8,
+    /// The time in its last edge's offer, by which the fleet finds how far that edge counted.
+    #[n(4)]
+    pub offered: Option<FleetTime>,
+    /// Whether that edge was its first.
+    #[cbor(n(5), default, skip_if = "is_default")]
+    pub was_first: bool,
 }
 
 /// What an edge says beyond the draft.

@@ -269,8 +269,8 @@ impl TitleStatus {
     pub(super) fn through_restarts(fleet: &Fleet, store: &Store, stats: &Stats) -> Vec<Self> {
         let mut titles = Self::gather(fleet, store, stats);
         for title in &mut titles {
-            if let Some(earlier) = stats.census.earlier.get().and_then(|all| all.get(&title.name)) {
-                title.crowd.get_or_insert_default().add(earlier);
+            if let Some(earlier) = stats.census.earlier(&title.name) {
+                title.crowd.get_or_insert_default().add(&earlier);
             }
         }
         titles

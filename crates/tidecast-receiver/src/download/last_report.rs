@@ -16,6 +16,8 @@ use crate::outbox::{Command, Failure, Output};
 /// The longest that a finished download tries to get itself counted. That is time to find its edge
 /// silent, to go once round the fleet, and to shake hands.
 pub const LAST_REPORT_PATIENCE: Duration = Duration::from_secs(8);
+/// An edge answers once another has a copy of its counts. One that dies meanwhile is found out by a repeat.
+const REPEAT_AFTER: Duration = Duration::from_millis(500);
 
 /// A report of completion that no edge has confirmed.
 pub(super) struct LastReport {
@@ -23,6 +25,9 @@ pub(super) struct LastReport {
     /// The connections on which it has gone.
     tries: u8,
     until: Time,
+    /// Whether its edge has acknowledged it, so that no silence would be noticed.
+    pub is_acknowledged: bool,
+    repeat_at: Option<Time>,
 }
 
 impl DownloadState {
@@ -66,24 +71,33 @@ impl DownloadState {
         self.last_report.is_some()
     }
 
-    /// Gives up if it is time to, and otherwise returns when it will be.
+    /// Repeats the report or gives up if it is time to, and returns when it next will be.
     pub(crate) fn keep_reporting(&mut self, now: Time) -> Option<Time> {
         self.last_report.take_if(|report| now >= report.until);
-        self.last_report.as_ref().map(|report| report.until)
+        let report = self.last_report.as_mut()?;
+        if std::mem::take(&mut report.is_acknowledged) {
+            report.repeat_at.get_or_insert(now + REPEAT_AFTER);
+        }
+        if report.repeat_at.take_if(|at| now >= *at).is_some() && self.outbox.connected {
+            self.outbox.send(Request::Report(report.measured));
+        }
+        Some(report.until.min(report.repeat_at.unwrap_or(report.until)))
     }
 
     /// Keeps the report that has just gone to its edge, if it has one.
     pub(super) fn await_count(&mut self, now: Time, measured: Measurements) {
         let tries = self.outbox.connected.into();
-        self.last_report = Some(LastReport { measured, tries, until: now + LAST_REPORT_PATIENCE });
+        let until = now + LAST_REPORT_PATIENCE;
+        self.last_report =
+            Some(LastReport { measured, tries, until, is_acknowledged: false, repeat_at: None });
     }
 
     pub(super) fn hear_when_finished(&mut self, message: ToConsole<'_>) {
         let (Some(report), Message::Own(notice)) = (&mut self.last_report, message) else { return };
         match notice {
-            Notice::Offer(_) if !self.outbox.connected => {
+            Notice::Offer(offer) if !self.outbox.connected => {
                 self.outbox.connected = true;
-                self.reporter.tell_of_earlier_edges(report.tries, &mut self.outbox);
+                self.reporter.tell_of_earlier_edges(offer.now, report.tries, &mut self.outbox);
                 self.outbox.send(Request::Report(report.measured));
                 report.tries = report.tries.saturating_add(1);
             }

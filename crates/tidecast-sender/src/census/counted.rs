@@ -6,12 +6,12 @@ use tidecast_wire::message::Measurements;
 
 use super::crowd::{ByRoute, Crowd};
 use super::histogram::Histogram;
-use super::table::{Census, SharedCrowd};
+use super::stays::{Bytes, Mark, Routes, StayId};
+use super::table::Census;
+use super::tally::{DIGITS, Provisional, Tallies, Tally};
 use crate::base::lock::lock;
 use crate::base::tuning::SMALL_FETCH_BLOCKS;
 
-/// The binary digits of a title's buckets and a link's: 16 to each doubling, and 2. Links are many.
-const DIGITS: [u32; 2] = [5, 2];
 /// A console's rate is an average over about this long, or the latter half of a younger download.
 const MEMORY_MS: u64 = 20_000;
 /// Reports that are closer than this say too little of a rate.
@@ -19,7 +19,9 @@ const LEAST_SPAN_MS: u64 = 1500;
 
 /// Counts a console for as long as it lives.
 pub(crate) struct Counted {
-    crowds: [SharedCrowd; 2],
+    tallies: Tallies,
+    /// Its stay, if the edge's counts are copied to others.
+    stay: Option<StayId>,
     part: Part,
     /// The report that its rate was last worked out from: its time, channel packets and unicast bytes.
     measured: [u64; 3],
@@ -35,46 +37,64 @@ enum Part {
 impl Counted {
     pub fn waiting(census: &Census, title: &Name, link: &Name) -> Self {
         let mut counted = Self::downloading(census, title, link);
-        counted.count_as(Part::Waiting, |_, _| {});
+        counted.count_as(Part::Waiting);
         counted
     }
 
     pub fn downloading(census: &Census, title: &Name, link: &Name) -> Self {
         let title = lock(&census.titles).named(title);
         let link = lock(&census.links).named(link);
-        Self { crowds: [title, link], part: Part::Unmeasured, measured: [0; 3] }
+        Self { tallies: [title, link], stay: None, part: Part::Unmeasured, measured: [0; 3] }
+    }
+
+    /// Has a mark of this stay go with each copy of the counts.
+    pub fn keep_marks(&mut self, stay: StayId) {
+        self.stay = Some(stay);
+        self.mark(&mut lock(&self.tallies[0]), None);
     }
 
     pub fn move_to(&mut self, census: &Census, link: &Name) {
         let part = self.part;
-        self.count_as(Part::Unmeasured, |_, _| {});
-        self.crowds[1] = lock(&census.links).named(link);
-        self.count_as(part, |_, _| {});
+        self.count_as(Part::Unmeasured);
+        self.tallies[1] = lock(&census.links).named(link);
+        self.count_as(part);
     }
 
-    /// Takes in a report, which tells of so many `new_bytes` from channels and by unicast.
+    /// Counts new bytes, which go up to `mark`.
+    pub fn add(&self, bytes: ByRoute, mark: Bytes) {
+        for (tally, mark) in self.tallies.iter().zip([Some(mark), None]) {
+            let tally = &mut *lock(tally);
+            tally.settled.delivered_bytes.combine(bytes, u64::saturating_add);
+            mark.into_iter().for_each(|mark| self.mark(tally, Some(mark)));
+        }
+    }
+
+    /// The same for bytes that its last edge may have counted.
+    pub fn add_provisionally(&self, bytes: ByRoute, mark: Bytes) -> Provisional {
+        Provisional::new(&self.tallies, (bytes, None), |title| self.mark(title, Some(mark)))
+    }
+
+    fn mark(&self, title: &mut Tally, mark: Mark) {
+        title.marks.extend(self.stay.map(|stay| (stay, mark)));
+    }
+
+    /// Takes in what a report says of the present.
     pub fn report(
         &mut self,
-        (report, layout): (&Measurements, &Layout),
-        new_bytes: (u64, u64),
-        is_relayed: bool,
+        report: &Measurements,
+        layout: &Layout,
+        routes: Routes,
         open_bps: u64,
     ) {
-        let by_route = |(channels, unicast)| {
-            let repeater = if report.repeater.is_some() { channels } else { 0 };
-            let relay = if is_relayed { unicast } else { 0 };
-            ByRoute { channel: channels - repeater, repeater, relay, edge: unicast - relay }
-        };
         // The totals cover earlier connections too, so one that has just moved here has a rate at once.
         let totals = [report.elapsed_ms, report.channel_packets, report.unicast_bytes];
         let [span_ms, packets, unicast_bytes] =
             std::array::from_fn(|at| totals[at].saturating_sub(self.measured[at]));
-        let mut part = self.part;
         if span_ms >= LEAST_SPAN_MS {
             let rate = |bytes: u64| (bytes.saturating_mul(8000) / span_ms).min(Histogram::MAX);
             let channel_bytes = packets.saturating_mul(layout.symbol_size() as u64);
-            let mut bps = by_route((rate(channel_bytes), rate(unicast_bytes)));
-            if let Part::Measured { bps: earlier, .. } = part {
+            let mut bps = routes.of((rate(channel_bytes), rate(unicast_bytes)));
+            if let Part::Measured { bps: earlier, .. } = self.part {
                 let memory_ms = MEMORY_MS.min(report.elapsed_ms / 2);
                 let new_ms = span_ms.min(memory_ms);
                 bps.combine(earlier, |new, old| {
@@ -87,17 +107,10 @@ impl Counted {
                 open_bps > 0 && report.missing_blocks as usize > SMALL_FETCH_BLOCKS;
             let is_silent =
                 needs_channels && (report.silent || report.channel_bps == 0 || packets == 0);
-            part = Part::Measured {
-                missing_bytes: missing_bytes.min(layout.length()),
-                bps,
-                is_silent,
-            };
+            let missing_bytes = missing_bytes.min(layout.length());
+            self.count_as(Part::Measured { missing_bytes, bps, is_silent });
             self.measured = totals;
         }
-        let new_bytes = by_route(new_bytes);
-        self.count_as(part, |crowd, _| {
-            crowd.delivered_bytes.combine(new_bytes, u64::saturating_add)
-        });
     }
 
     /// Counts it as getting nothing, until it reports again.
@@ -105,28 +118,24 @@ impl Counted {
         if let Part::Measured { missing_bytes, bps, is_silent } = self.part
             && bps.total() > 0
         {
-            self.count_as(
-                Part::Measured { missing_bytes, bps: ByRoute::default(), is_silent },
-                |_, _| {},
-            );
+            self.count_as(Part::Measured { missing_bytes, bps: ByRoute::default(), is_silent });
         }
     }
 
-    pub fn complete(&mut self, elapsed_ms: u64) {
-        let seconds = elapsed_ms.div_ceil(1000);
-        self.count_as(Part::Unmeasured, |crowd, digits| {
-            crowd.seconds_taken.insert(seconds, digits)
-        });
+    /// Counts the time that it took.
+    pub fn complete(&mut self, elapsed_ms: u64) -> Provisional {
+        self.count_as(Part::Unmeasured);
+        let seconds = Some(elapsed_ms.div_ceil(1000));
+        Provisional::new(&self.tallies, (ByRoute::default(), seconds), |_| {})
     }
 
-    /// Replaces its part in each crowd, and does `more` under the same lock.
-    fn count_as(&mut self, part: Part, more: impl Fn(&mut Crowd, u32)) {
+    /// Replaces its part in each crowd.
+    fn count_as(&mut self, part: Part) {
         let before = std::mem::replace(&mut self.part, part);
-        for (crowd, digits) in self.crowds.iter().zip(DIGITS) {
-            let crowd = &mut *lock(crowd);
+        for (tally, digits) in self.tallies.iter().zip(DIGITS) {
+            let crowd = &mut lock(tally).settled;
             before.apply(crowd, u64::wrapping_sub, |it, value| it.remove(value, digits));
             part.apply(crowd, u64::wrapping_add, |it, value| it.insert(value, digits));
-            more(crowd, digits);
         }
     }
 }
@@ -158,6 +167,6 @@ impl Part {
 
 impl Drop for Counted {
     fn drop(&mut self) {
-        self.count_as(Part::Unmeasured, |_, _| {});
+        self.count_as(Part::Unmeasured);
     }
 }

@@ -82,6 +82,11 @@ impl ByRoute {
         self.named().into_iter().fold(0, |sum, (_, figure)| sum.saturating_add(figure))
     }
 
+    /// The part that edges know of only from reports, since they count their own unicast as they send it.
+    pub(crate) fn reported(self) -> u64 {
+        Self { edge: 0, ..self }.total()
+    }
+
     pub(super) fn combine(&mut self, other: Self, by: impl Fn(u64, u64) -> u64) {
         *self = Self {
             channel: by(self.channel, other.channel),

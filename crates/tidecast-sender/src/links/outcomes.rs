@@ -6,6 +6,7 @@
 //!
 //! A console that gets no answer to its report of completion repeats that to another edge, which
 //! counts it. That edge asks in the same way whether the first did too, and if so drops its own.
+//! The edge that has the first one's copy answers for it, so its death changes nothing.
 
 use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::sync::Arc;
@@ -15,9 +16,12 @@ use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 use tidecast_wire::ids::{ConsoleId, Name};
 use tidecast_wire::network_map::{LinkIndex, NetworkMap};
-use tidecast_wire::time::Time;
+use tidecast_wire::time::{FleetTime, Time};
 use tidecast_wire::title_id::TitleId;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::census::Provisional;
+use crate::census::stays::StayId;
 
 /// The downloads that fit in a heartbeat.
 pub(crate) const ASKED_AT_ONCE: usize = 60;
@@ -99,6 +103,8 @@ pub(crate) struct OutcomeCounter {
     /// The order in which those are asked about, each with when it left. The first have had under [`ROUNDS`].
     turns: [VecDeque<(DownloadId, Time)>; 2],
     now: Time,
+    /// The reports of completion that are in no copy of the counts yet, and the links above them.
+    pub uncopied: (Vec<DownloadId>, Vec<Name>),
 }
 
 #[derive(Debug)]
@@ -110,6 +116,8 @@ struct Awaited {
     rounds: u32,
     /// Whether it is a completion that another edge may have counted, and so no failure.
     is_complete: bool,
+    /// The time that such a download took.
+    took: Option<Provisional>,
 }
 
 /// The links above a download.
@@ -119,11 +127,29 @@ enum Links {
     Named(Vec<Name>),
 }
 
+impl Outcomes {
+    pub(crate) fn add(&mut self, Self { titles, completed, failed, failed_titles }: Self) {
+        let sums =
+            [&mut self.titles, &mut self.completed, &mut self.failed, &mut self.failed_titles];
+        for (sums, counts) in sums.into_iter().zip([titles, completed, failed, failed_titles]) {
+            for (name, count) in counts {
+                let sum = sums.entry(name).or_default();
+                *sum = sum.saturating_add(count);
+            }
+        }
+    }
+}
+
 impl DownloadId {
     pub(crate) fn new(console: &ConsoleId, title: TitleId) -> Self {
         // Edges of 0.5 must get the same hash, so it has only the number.
         let seed = title.number().on_the_wire().into();
         Self { hash: xxh3_64_with_seed(console.as_str().as_bytes(), seed) }
+    }
+
+    /// Names its stay at the edge whose offer had this time.
+    pub(crate) fn of_stay(self, offered: FleetTime) -> StayId {
+        StayId(xxh3_64_with_seed(&offered.0.as_micros().to_le_bytes(), self.hash))
     }
 
     /// Names the report of its completion that followed so many `tries`.
@@ -143,26 +169,25 @@ impl OutcomeCounter {
         self.awaited.remove(&id);
     }
 
-    /// Counts a `report` of completion, unless this edge has had the `previous` try. Returns whether it did.
+    /// Counts a `report` of completion, unless this edge has had the `previous` try.
     pub fn complete(
         &mut self,
         now: Time,
         (report, previous): (DownloadId, Option<DownloadId>),
-        title: &Name,
+        (title, took): (&Name, Option<Provisional>),
         (map, link): (&Arc<NetworkMap>, LinkIndex),
-    ) -> bool {
+    ) {
         let (began, left) = (now - AWAITED, self.now);
         self.begin(now, report);
         if previous.is_some_and(|id| self.has_begun_since(id, began)) {
-            return false;
+            return;
         }
         let (title, links) = (title.clone(), Links::Above(map.clone(), link));
-        let download = Awaited { title, began, left, links, rounds: 0, is_complete: true };
+        let download = Awaited { title, began, left, links, rounds: 0, is_complete: true, took };
         match previous.filter(|_| self.has_room()) {
             Some(id) => self.await_news(id, download),
-            None => download.count(&mut self.settled, u64::saturating_add),
+            None => download.settle(&mut self.settled),
         }
-        true
     }
 
     /// Notes that a download which `began` here has left unfinished.
@@ -177,7 +202,7 @@ impl OutcomeCounter {
             let (left, links) = (self.now, Links::Above(map, link));
             self.await_news(
                 id,
-                Awaited { title, began, left, links, rounds: 0, is_complete: false },
+                Awaited { title, began, left, links, rounds: 0, is_complete: false, took: None },
             );
         }
     }
@@ -218,8 +243,10 @@ impl OutcomeCounter {
                     turns.push(((id, left), download.rounds));
                 } else {
                     download.rounds = ROUNDS;
-                    download.count(&mut self.settled, u64::saturating_add);
-                    self.awaited.remove(&id);
+                    self.awaited
+                        .remove(&id)
+                        .into_iter()
+                        .for_each(|it| it.settle(&mut self.settled));
                 }
             }
             // Those that are not counted yet keep their places, so that a crowd's first show at once.
@@ -276,6 +303,7 @@ impl OutcomeCounter {
                 links,
                 rounds: if is_counted { ROUNDS } else { 0 },
                 is_complete: false,
+                took: None,
             };
             // The other edges may have forgotten by now that it came to them.
             if !is_counted && now - left >= AWAITED {
@@ -291,27 +319,23 @@ impl OutcomeCounter {
         self.total_of(Outcomes::clone)
     }
 
-    /// The same for titles alone, which is quick however many links there are.
-    pub fn total_of_titles(&self) -> Outcomes {
-        let of_titles = |all: &Outcomes| Outcomes {
+    /// The same for titles and only some `links`, which is quick however many there are.
+    pub fn total_with(&self, links: &[Name]) -> Outcomes {
+        let some = |all: &BTreeMap<Name, u64>| {
+            links.iter().filter_map(|link| Some((link.clone(), *all.get(link)?))).collect()
+        };
+        let part = |all: &Outcomes| Outcomes {
             titles: all.titles.clone(),
             failed_titles: all.failed_titles.clone(),
-            ..Outcomes::default()
+            completed: some(&all.completed),
+            failed: some(&all.failed),
         };
-        of_titles(&self.total_of(of_titles))
+        part(&self.total_of(part))
     }
 
     fn total_of(&self, part: impl Fn(&Outcomes) -> Outcomes) -> Outcomes {
-        let (mut total, Outcomes { titles, completed, failed, failed_titles }) =
-            (part(&self.earlier), part(&self.settled));
-        let sums =
-            [&mut total.titles, &mut total.completed, &mut total.failed, &mut total.failed_titles];
-        for (sums, counts) in sums.into_iter().zip([titles, completed, failed, failed_titles]) {
-            for (name, count) in counts {
-                let sum = sums.entry(name).or_default();
-                *sum = sum.saturating_add(count);
-            }
-        }
+        let mut total = part(&self.earlier);
+        total.add(part(&self.settled));
         self.awaited.values().for_each(|download| download.count(&mut total, u64::saturating_add));
         total
     }
@@ -322,6 +346,11 @@ impl OutcomeCounter {
 }
 
 impl Awaited {
+    fn settle(self, settled: &mut Outcomes) {
+        self.count(settled, u64::saturating_add);
+        self.took.into_iter().for_each(Provisional::settle);
+    }
+
     fn has_failed(&self) -> bool {
         self.rounds >= ROUNDS && !self.is_complete
     }
@@ -378,9 +407,9 @@ mod tests {
         for first_edge in [None, Some(0), Some(1)] {
             let mut edges = [(); 2].map(|()| OutcomeCounter { now, ..Default::default() });
             if let Some(edge) = first_edge {
-                edges[edge].complete(now, (report(0), None), &title, (&map, 0));
+                edges[edge].complete(now, (report(0), None), (&title, None), (&map, 0));
             }
-            edges[0].complete(now, (report(1), Some(report(0))), &title, (&map, 0));
+            edges[0].complete(now, (report(1), Some(report(0))), (&title, None), (&map, 0));
             for _ in 0..2 * ROUNDS {
                 let asked = edges[0].ask(now, true, |_| true);
                 let found = Vec::from_iter(edges[1].find(now, &asked));

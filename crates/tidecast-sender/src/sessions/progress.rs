@@ -10,6 +10,7 @@ use tidecast_wire::message::{CALM_REPORTS, Measurements, PROMPT_REPORTS, Reporte
 use tidecast_wire::time::Time;
 
 use crate::base::tuning::{SMALL_FETCH_BLOCKS, SWEEP};
+use crate::census::stays::Bytes;
 use crate::links::{Claim, Lines, Reception};
 
 /// A console that gets little multicast tries it again now and then, and is judged over this long.
@@ -17,7 +18,7 @@ const MEMORY: Duration = Duration::from_secs(30);
 /// A move can cost half a second, so a download with less than this to go stays where it is.
 const WORTH_MOVING: Duration = Duration::from_secs(60);
 /// One report may cover a whole download, which takes in somewhat more than its title.
-const MOST_COPIES: u64 = 2;
+pub(super) const MOST_COPIES: u64 = 2;
 
 pub(super) struct Progress {
     /// The latest report, and when it came or the console did.
@@ -77,6 +78,13 @@ impl Progress {
         if is_late { (0, 0) } else { std::mem::take(&mut self.withheld) }
     }
 
+    /// The console's totals, less the bytes that are not counted yet.
+    pub fn mark(&self, layout: &Layout) -> Bytes {
+        let Measurements { channel_packets, unicast_bytes, .. } = self.latest().0;
+        let by_channels = channel_packets.saturating_mul(layout.symbol_size() as u64);
+        (by_channels.saturating_sub(self.withheld.0), unicast_bytes.saturating_sub(self.withheld.1))
+    }
+
     /// How much longer a report has taken to be read than the last one did.
     pub fn lateness(&self, now: Time, elapsed_ms: u64) -> Duration {
         let between = elapsed_ms.saturating_sub(self.latest().0.elapsed_ms);
@@ -124,9 +132,9 @@ impl Progress {
         (by_channels, by_unicast)
     }
 
-    /// Whether its next report tells of what a relay gave it before it came here.
-    pub fn was_relayed(&self) -> bool {
-        self.latest.is_none() && self.earlier.is_some_and(|earlier| earlier.relayed)
+    /// What its earlier edges were told, if its next report is its first since it left them.
+    pub fn before_move(&self) -> Option<Reported> {
+        self.earlier.filter(|_| self.latest.is_none())
     }
 
     /// Whether it has come or reported so lately that no report need be due yet.

@@ -1,9 +1,10 @@
 //! Serves a share of an edge's consoles: admits or refuses them, and takes them in turn.
 
 mod passes;
+mod receipts;
 mod sweep;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::net::{IpAddr, Ipv6Addr};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
@@ -54,6 +55,7 @@ pub struct SessionTable {
     keyrings: BTreeMap<TitleId, Arc<Keyring>>,
     key_slots: KeySlots,
     passes: PassHolders,
+    receipts: VecDeque<receipts::Receipt>,
     turns: Turns,
     sweep_from: SessionId,
     last_sweep: Time,
@@ -96,6 +98,7 @@ impl SessionTable {
             keyrings: BTreeMap::new(),
             key_slots: KeySlots::default(),
             passes: PassHolders::new(seed),
+            receipts: VecDeque::new(),
             turns: Turns::default(),
             sweep_from: 0,
             last_sweep: Time::default(),
@@ -301,10 +304,7 @@ impl SessionTable {
         let is_complete =
             matches!(&self.entries[session_id], Some(Entry::Admitted(it)) if it.is_complete());
         match outcome {
-            Ok(()) if is_complete => {
-                self.dismiss(moment.now, session_id, None);
-                connections.tell(session_id, &ToConsole::Own(Notice::Counted));
-            }
+            Ok(()) if is_complete => self.finish(moment.now, session_id, connections),
             Ok(()) => self.queue(moment.now, session_id),
             Err(reason) => self.refuse(moment, session_id, reason, connections),
         }
@@ -374,7 +374,9 @@ impl SessionTable {
             true => None,
             false => self.serve_fetches(moment.now, blocks, connections),
         };
-        next_turn.into_iter().chain(self.silence.deadline()).fold(self.last_sweep + tick, Time::min)
+        let deadlines =
+            [next_turn, self.silence.deadline(), self.give_receipts(moment.now, connections)];
+        deadlines.into_iter().flatten().fold(self.last_sweep + tick, Time::min)
     }
 
     /// Ends a session, and leaves its console time to read a last word.
@@ -389,6 +391,9 @@ impl SessionTable {
         self.lulls.get_mut(session_id).map(std::mem::take);
         match self.entries.get_mut(session_id).and_then(Option::take) {
             Some(Entry::Admitted(session)) => session.depart(shared, refusal),
+            Some(Entry::Unadmitted { refused: true, .. }) => {
+                self.receipts.retain(|receipt| receipt.session_id != session_id)
+            }
             Some(Entry::Relay(relay)) => relay.end(shared),
             Some(Entry::Waiting(waiter, _)) => {
                 let (identity, place) = waiter.end(shared);

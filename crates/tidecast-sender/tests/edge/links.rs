@@ -255,29 +255,6 @@ fn reports_add_up_to_each_links_crowd_and_the_titles_and_leave_with_their_consol
     assert_eq!([&title(&mut fleet), &status_of(&mut fleet, "backbone").crowd], [&left; 2]);
 }
 
-#[test]
-#[should_panic(expected = "its bytes are counted twice")]
-fn a_report_whose_acknowledgement_dies_with_its_edge_is_counted_once() {
-    let (mut fleet, unicast_bytes) = (fleet(100 * LINE_BPS), 8 << 14);
-    for edge in [0, 1] {
-        assert_eq!(fleet.shards[edge].hello(WEST, "0"), Told::Offer);
-        if edge == 1 {
-            // No report was acknowledged.
-            fleet.shards[edge].say(WEST, Request::Moved(Default::default()));
-        }
-        fleet.run(1000);
-        let elapsed_ms = 1000 * (1 + edge as u64);
-        let report =
-            Measurements { elapsed_ms, missing_blocks: 56, unicast_bytes, ..Default::default() };
-        fleet.shards[edge].say(WEST, Request::Report(report));
-    }
-    let counted = [0, 1].map(|edge| {
-        fleet.edge(edge).stats.census.title(&crate::title_name(0)).unwrap().delivered_bytes.total()
-    });
-    assert_ne!(counted, [unicast_bytes; 2], "its bytes are counted twice");
-    assert_eq!(counted.iter().sum::<u64>(), unicast_bytes);
-}
-
 /// The failures in the west, as an operator would see them every 100 ms for 5 s.
 fn failures(fleet: &mut Fleet) -> Vec<u64> {
     let mut seen = Vec::from_iter((0..50).map(|_| {

@@ -1,6 +1,7 @@
 //! The edge's state machines, driven by hand.
 
 mod channel_sender;
+mod counting;
 mod crowding;
 mod fleet;
 mod floods;

@@ -70,6 +70,8 @@ pub struct Transcript {
     /// What was sent of blocks and of the hash list, end to end.
     pub data: Vec<u8>,
     pub of_relays: Vec<RelayNotice>,
+    /// The consoles that have been told that they are counted.
+    pub counted: Vec<SessionId>,
 }
 
 impl Transcript {
@@ -92,6 +94,7 @@ impl Connections for Transcript {
             Message::Own(Notice::TokenExpiring(_)) => Told::TokenExpiring,
             Message::Draft(Frame::Key(key)) => Told::Key(key.sequence),
             Message::Own(Notice::Unavailable(_)) => Told::Unavailable,
+            Message::Own(Notice::Counted) => return self.counted.push(session_id),
             Message::Own(Notice::Grace(proof)) => return self.grace = Some(*proof),
             Message::Own(Notice::KeyPass(pass)) => return self.key_pass = Some(pass.clone()),
             Message::Own(Notice::KeySlot(lead)) => {

@@ -12,7 +12,7 @@ use tokio::sync::Mutex;
 
 use super::Server;
 use crate::admin::protocol::Copies;
-use crate::totals::{Totals, recall_absent};
+use crate::totals::{Newest, Totals, recall_absent};
 use crate::traffic::{SAVE_EVERY, replace};
 
 const FILE_NAME: &str = "absent-edges";
@@ -45,6 +45,33 @@ impl Server {
             tokio::time::sleep(SAVE_EVERY).await;
         }
     }
+
+    pub(super) async fn take_in_totals(
+        &self,
+        edge: EdgeId,
+        mut send: SendStream,
+        mut receive: RecvStream,
+    ) {
+        let Ok(mut news) = rpc::receive::<Totals>(&mut receive).await else { return };
+        let _asked_again_otherwise = if !news.stays.is_empty() {
+            rpc::send(&mut send, &self.marks.of(&news.stays)).await
+        } else if news.is_of_absent {
+            rpc::send(&mut send, &self.copies.of_absent(&self.fleet).await).await
+        } else if news.is_question {
+            let copy = self.copies.0.lock().await.get(&edge).cloned().unwrap_or_default();
+            rpc::send(&mut send, &copy).await
+        } else {
+            match news.newest.take() {
+                Some(Newest { marks, completions }) => {
+                    self.marks.note(edge, &marks);
+                    self.stats.note_completions(tidecast_net::now(), &completions);
+                }
+                None => self.marks.forget(edge),
+            }
+            self.copies.0.lock().await.entry(edge).or_default().update(news);
+            rpc::send(&mut send, &()).await
+        };
+    }
 }
 
 impl Kept {
@@ -57,25 +84,6 @@ impl Kept {
         let (status, kept) = (fleet.status(), self.0.lock().await);
         let is_absent = |edge: &EdgeId| *edge != status.edge && !status.reachable.contains(edge);
         kept.iter().filter(|(edge, _)| is_absent(edge)).map(|(id, it)| (*id, it.clone())).collect()
-    }
-
-    pub async fn take_in(
-        &self,
-        fleet: &Fleet,
-        edge: EdgeId,
-        mut send: SendStream,
-        mut receive: RecvStream,
-    ) {
-        let Ok(news) = rpc::receive::<Totals>(&mut receive).await else { return };
-        if news.is_of_absent {
-            let _others_are_asked_too = rpc::send(&mut send, &self.of_absent(fleet).await).await;
-        } else if news.is_question {
-            let copy = self.0.lock().await.get(&edge).cloned().unwrap_or_default();
-            let _others_are_asked_too = rpc::send(&mut send, &copy).await;
-        } else {
-            self.0.lock().await.entry(edge).or_default().update(news);
-            let _sent_again_otherwise = rpc::send(&mut send, &()).await;
-        }
     }
 
     /// As much of those of `edges` as the caller may see.

@@ -27,6 +27,7 @@ use super::protocol::{
 };
 use super::{EdgeReport, TitleStatus, VERSION};
 use crate::Stats;
+use crate::totals::KnownMarks;
 
 mod archive;
 mod branches;
@@ -73,6 +74,7 @@ pub async fn serve(
         maintenance,
         claims: Default::default(),
         copies: Default::default(),
+        marks: Default::default(),
         loss: Default::default(),
     });
     let mut tasks = JoinSet::new();
@@ -80,7 +82,9 @@ pub async fn serve(
     tasks.spawn(server.clone().keep_indexes());
     tasks.spawn(server.clone().show_loss());
     tasks.spawn(server.clone().keep_copies_of_absent(config.data_dir));
-    tasks.spawn(crate::totals::share(server.fleet.clone(), server.stats.clone()));
+    let Server { fleet, stats, marks, .. } = &*server;
+    tasks.spawn(crate::totals::share(fleet.clone(), stats.clone(), marks.clone()));
+    tasks.spawn(marks.clone().keep_asking(fleet.clone(), stats.clone()));
     while let Some((caller, service, send, receive)) = streams.recv().await {
         while tasks.try_join_next().is_some() {}
         if tasks.len() < MAX_STREAMS {
@@ -104,6 +108,7 @@ struct Server {
     maintenance: Mutex<()>,
     claims: claims::Claims,
     copies: copies::Kept,
+    marks: Arc<KnownMarks>,
     loss: losses::Finding,
 }
 
@@ -135,8 +140,7 @@ impl Server {
                 }
             }
             (Some(Role::Edge(edge)), Service::Totals) => {
-                _ = timeout(REQUEST_WAIT, self.copies.take_in(&self.fleet, edge, send, receive))
-                    .await
+                _ = timeout(REQUEST_WAIT, self.take_in_totals(edge, send, receive)).await
             }
             _ => tracing::warn!(
                 caller.holder,

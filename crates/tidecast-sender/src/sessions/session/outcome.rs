@@ -1,12 +1,16 @@
-//! Counts and logs how a download ended at this edge.
+//! Counts a download's bytes, and counts and logs how it ended at this edge.
 
+use tidecast_wire::message::Reported;
 use tidecast_wire::refusal::Refusal;
 use tidecast_wire::time::Time;
 
 use super::Session;
 use crate::base::tuning::PATIENCE;
+use crate::census::stays::{Arrival, Bytes, FirstReport, Routes};
 use crate::channels::shared::SharedState;
 use crate::links::{DownloadId, Reception};
+use crate::sessions::progress::MOST_COPIES;
+use crate::stats::Stats;
 
 impl Session {
     pub fn is_complete(&self) -> bool {
@@ -21,6 +25,34 @@ impl Session {
         }
     }
 
+    /// Counts the new bytes of its latest report, which may be its first after a move.
+    pub(super) fn count_bytes(
+        &self,
+        now: Time,
+        (bytes, routes): (Bytes, Routes),
+        before_move: Option<Reported>,
+        stats: &Stats,
+    ) {
+        let (title, bytes) = (self.grants.title(), routes.of(bytes));
+        let totals = self.progress.mark(&title.layout);
+        if let Some((counted, earlier)) = self.counted.as_ref().zip(before_move)
+            && let Some(offered) = earlier.offered.filter(|_| stats.is_copied())
+        {
+            let most_bytes = MOST_COPIES * title.layout.length();
+            let first =
+                FirstReport { totals, routes, most_bytes, follows_first_stay: earlier.was_first };
+            let gap = counted.add_provisionally(bytes, totals);
+            let stay = DownloadId::new(&self.identity.console, title.id()).of_stay(offered);
+            stats.note_arrival(
+                stay,
+                Arrival { gap, first, mark: None, came: now, next_question: now },
+            );
+        } else {
+            stats.delivered_bytes.add(bytes.reported());
+            self.counted.iter().for_each(|counted| counted.add(bytes, totals));
+        }
+    }
+
     pub(super) fn count_outcome(&mut self, shared: &SharedState) {
         let (map, link) = (&self.attachment.table().map, self.attachment.link());
         let title = self.grants.title().id();
@@ -32,8 +64,11 @@ impl Session {
             let tries = self.progress.earlier.map_or(0, |earlier| earlier.completions);
             let report = |tries| id.of_completion(measured.elapsed_ms, tries);
             let reports = (report(tries), tries.checked_sub(1).map(report));
-            if counter.complete(came, reports, &self.identity.name, (map, link)) {
-                self.counted.iter_mut().for_each(|counted| counted.complete(measured.elapsed_ms));
+            let took = self.counted.as_mut().map(|counted| counted.complete(measured.elapsed_ms));
+            counter.complete(came, reports, (&self.identity.name, took), (map, link));
+            if shared.stats.is_copied() {
+                counter.uncopied.0.push(reports.0);
+                counter.uncopied.1.extend(map.path(link).map(|it| map.link(it).name.clone()));
             }
         } else if !self.progress.latest().0.is_idle && !self.identity.only_looks {
             counter.leave((id, self.identity.name.clone()), self.began, map.clone(), link);

@@ -14,6 +14,7 @@ use tidecast_wire::relay::RelayRequest;
 use super::{Context, Session, answer_complaint};
 use crate::base::moment::Moment;
 use crate::base::tuning::{BURST, JOIN_COST};
+use crate::census::stays::Routes;
 use crate::links::Asking;
 use crate::sessions::connections::Tell;
 use crate::sessions::silence::hold_off;
@@ -134,17 +135,14 @@ impl Session {
         if measured.jammed {
             self.answer_jam(measured.elapsed_ms, moment, tell);
         }
-        let was_relayed = self.progress.was_relayed();
-        let (by_channels, by_unicast) =
-            self.progress.report(moment.now, measured, &layout, open_bps);
+        let before_move = self.progress.before_move();
+        let bytes = self.progress.report(moment.now, measured, &layout, open_bps);
         self.follow_report(moment.now, measured.path);
-        // The edge has already counted its own unicast.
+        let was_relayed = before_move.is_some_and(|earlier| earlier.relayed);
         let is_relayed = was_relayed || self.needs(moment.now).relayed.is_some();
-        let by_relay = if is_relayed { by_unicast } else { 0 };
-        shared.stats.delivered_bytes.add(by_channels + by_relay);
-        if let Some(counted) = &mut self.counted {
-            counted.report((&measured, &layout), (by_channels, by_unicast), by_relay > 0, open_bps);
-        }
+        let routes = Routes { is_repeated: measured.repeater.is_some(), is_relayed };
+        self.count_bytes(moment.now, (bytes, routes), before_move, &shared.stats);
+        self.counted.iter_mut().for_each(|it| it.report(&measured, &layout, routes, open_bps));
         if measured.silent
             && let Some(sources) = fleet_view.sources.get(&self.grants.title().id())
         {

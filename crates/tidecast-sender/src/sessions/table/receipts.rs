@@ -1,0 +1,47 @@
+//! Tells a console that its finished download is counted, once that will outlast this edge.
+
+use std::time::Duration;
+
+use tidecast_wire::message::{Notice, ToConsole};
+use tidecast_wire::time::Time;
+
+use super::SessionTable;
+use crate::sessions::connections::{Connections, SessionId};
+
+/// A console waits no longer than this for another edge to take a copy.
+const LONGEST_WAIT: Duration = Duration::from_secs(2);
+const LOOK_EVERY: Duration = Duration::from_millis(5);
+
+pub(super) struct Receipt {
+    pub session_id: SessionId,
+    /// The first copy of the counts that has its completion.
+    copy: u64,
+    until: Time,
+}
+
+impl SessionTable {
+    pub(super) fn finish(
+        &mut self,
+        now: Time,
+        session_id: SessionId,
+        connections: &mut dyn Connections,
+    ) {
+        self.dismiss(now, session_id, None);
+        let (copy, until) = (self.shared.stats.next_copy(), now + LONGEST_WAIT);
+        self.receipts.push_back(Receipt { session_id, copy, until });
+        self.give_receipts(now, connections);
+    }
+
+    /// Returns when to look again.
+    pub(super) fn give_receipts(
+        &mut self,
+        now: Time,
+        connections: &mut dyn Connections,
+    ) -> Option<Time> {
+        let is_due = |it: &mut Receipt| self.shared.stats.is_kept(it.copy) || now >= it.until;
+        while let Some(Receipt { session_id, .. }) = self.receipts.pop_front_if(is_due) {
+            connections.tell(session_id, &ToConsole::Own(Notice::Counted));
+        }
+        self.receipts.front().map(|_| now + LOOK_EVERY)
+    }
+}
