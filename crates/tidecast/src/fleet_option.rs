@@ -94,7 +94,7 @@ impl FleetOption {
 }
 
 /// Whether the fleet has a command's change, confirmed or not.
-fn is_made<T>(outcome: &Result<T>) -> bool {
+pub fn is_made<T>(outcome: &Result<T>) -> bool {
     let failure = outcome.as_ref().err();
     failure.is_none_or(|error| error.downcast_ref().is_some_and(admin::Error::is_unconfirmed))
 }

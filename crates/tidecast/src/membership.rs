@@ -7,6 +7,7 @@ use tidecast_net::Network;
 use tidecast_trust::{EdgeConfig, EdgeSpec, FleetDir, Peer, Role};
 use tidecast_wire::ids::EdgeId;
 
+use crate::fleet_option::is_made;
 use crate::host::Host;
 use crate::init::Ports;
 use crate::{FleetOption, certificates, say};
@@ -100,10 +101,12 @@ impl ReplaceEdge {
             check_new(fleet, old, spec)?;
             client.still_spare()?;
             if host.site.is_some() || !host.serves {
+                let mut client = Client::new(fleet)?;
+                client.begin()?;
                 let member = client.members()?.edges.remove(&old);
                 let edge = host.edge(spec.peer(old), member.as_ref());
                 fleet.set_serves(old, edge.serves);
-                client.add_edge(edge)?;
+                go_on(client.add_edge(edge).map_err(Into::into))?;
             }
             // This comes first, as it covers every certificate that was issued before it.
             fleet.revoke(&serials)?;
@@ -135,7 +138,7 @@ impl ReplaceEdge {
             host.edge(spec.peer(old), members.edges.get(&old));
         // The others' configs tie the old ID to the old address.
         self.old.take_out(fleet, Step::Remove, |fleet, client, old| {
-            add(fleet, spec, &host)?;
+            go_on(add(fleet, spec, &host))?;
             remove(fleet, client, old)
         })
     }
@@ -214,8 +217,8 @@ fn write_folder(fleet: &mut FleetDir, id: EdgeId, spec: &EdgeSpec) -> Result<()>
 /// failure, it finishes adding the same edge.
 fn add(fleet: &mut FleetDir, spec: &EdgeSpec, host: &Host<'_>) -> Result<()> {
     const NOT_ADDED: &str = "the edge was not added";
-    let client = Client::new(fleet)?;
-    let members = client.members().context(NOT_ADDED)?;
+    let mut client = Client::new(fleet)?;
+    let members = client.begin().and_then(|()| client.members()).context(NOT_ADDED)?;
     let id = number_for(spec, fleet, &members);
     let member = members.edges.get(&id);
     let has_joined = member.is_some() && !members.joining.contains(&id);
@@ -231,7 +234,9 @@ fn add(fleet: &mut FleetDir, spec: &EdgeSpec, host: &Host<'_>) -> Result<()> {
         false => client.add_edge(edge),
     };
     let told = match told {
-        Err(refusal @ admin::Error::Refused(_)) => return Err(refusal).context(NOT_ADDED),
+        Err(refusal @ (admin::Error::Refused(_) | admin::Error::Overtaken(_))) => {
+            return Err(refusal).context(NOT_ADDED);
+        }
         Err(error) if !error.is_unconfirmed() => {
             return Err(error).context("the fleet did not confirm the edge: run this again");
         }
@@ -245,8 +250,13 @@ fn add(fleet: &mut FleetDir, spec: &EdgeSpec, host: &Host<'_>) -> Result<()> {
         false => write_folder(fleet, id, spec),
     }
     .context("the fleet has the edge, but its folder is not written: run this again")?;
-    told?;
-    explain_install(id, spec)
+    explain_install(id, spec)?;
+    Ok(told?)
+}
+
+/// Passes a step that the fleet has taken, confirmed or not. Changes are confirmed in order, so the last speaks for all.
+fn go_on(step: Result<()>) -> Result<()> {
+    if is_made(&step) { Ok(()) } else { step }
 }
 
 /// The number that these addresses have already, or else one that neither the fleet nor the folder has used.

@@ -70,6 +70,18 @@ fn a_removed_leader_is_shut_out_and_its_id_is_not_used_again() {
 }
 
 #[test]
+fn a_delayed_description_of_an_edge_does_not_undo_a_later_one() {
+    let mut fleet = fleet(3);
+    let at =
+        |site: &str| Edit::AddEdge(tidecast_fleet::Edge { site: site.parse().ok(), ..edge(2) });
+    let stamps = [fleet.stamp(0), fleet.stamp(0)];
+    fleet.confirm(at("west"));
+    let [same, other] = [(stamps[0], "west"), (stamps[1], "north")]
+        .map(|(stamp, site)| fleet.call(0, Call::Edit(stamp, at(site).into())));
+    assert!(same.is_ok() && matches!(other, Err(Error::Rejected(Rejection::Overtaken(_)))));
+}
+
+#[test]
 fn an_id_is_added_once() {
     let mut fleet = fleet(3);
     (0..2).for_each(|_| fleet.confirm(Edit::AddEdge(edge(3))));

@@ -7,7 +7,7 @@ use std::fmt;
 
 use immutable_chunkmap::map::MapS;
 use tidecast_wire::catalogue::Catalogue;
-use tidecast_wire::ids::{ConsoleId, Name};
+use tidecast_wire::ids::{ConsoleId, EdgeId, Name};
 use tidecast_wire::token::Fingerprint;
 
 use super::edit::Edit;
@@ -20,6 +20,7 @@ pub enum Subject {
     Console(ConsoleId),
     TokenKey(Fingerprint),
     Network,
+    Edge(EdgeId),
 }
 
 impl fmt::Display for Subject {
@@ -30,6 +31,7 @@ impl fmt::Display for Subject {
             Self::Console(id) => write!(f, "the console {id}"),
             Self::TokenKey(key) => write!(f, "the token key {key}"),
             Self::Network => f.write_str("the network map"),
+            Self::Edge(id) => write!(f, "edge {id}"),
         }
     }
 }
@@ -49,10 +51,10 @@ pub fn subjects(edit: &Edit) -> Vec<Subject> {
             std::iter::once(Subject::Branch(name.clone())).chain(titles).collect()
         }
         Edit::SetNetwork(_) => vec![Subject::Network],
+        Edit::AddEdge(edge) => vec![Subject::Edge(edge.peer.id)],
         Edit::SeedNetwork(_)
         | Edit::SeedTokenKeys(_)
         | Edit::RevokeCertificates(_)
-        | Edit::AddEdge(_)
         | Edit::MoveEdge(_)
         | Edit::RemoveEdge(_) => Vec::new(),
     }

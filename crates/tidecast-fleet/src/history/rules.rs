@@ -61,6 +61,7 @@ impl State {
         let (before, after) = (&self.catalogue, &trial.catalogue);
         (&before.titles, &before.branches, &before.network, &before.token_keys)
             != (&after.titles, &after.branches, &after.network, &after.token_keys)
+            || self.members != trial.members
     }
 
     pub(super) fn check(&self, edit: &Edit, served: &Catalogue) -> Result<(), Rejection> {

@@ -83,6 +83,23 @@ fn a_replacement_has_the_old_edges_role_site_and_settings_however_often_it_is_ru
 }
 
 #[test]
+fn a_replacement_that_waits_for_the_archive_is_made_whole() {
+    in_private_network(|| {
+        let (work, [_first, _second, third]) = fleet_on_loopback();
+        drop(third);
+        fs::rename(work.path("fleet.archive"), work.path("away")).unwrap();
+        for (host, folder) in [("127.0.0.4@east", "edge-2"), ("127.0.0.5", "edge-3")] {
+            let mut replace = work.start(&format!("replace-edge --fleet fleet 2 {host} --force"));
+            assert_eq!(replace.end().code(), Some(3), "{}", replace.printed());
+            assert!(replace.printed().contains(&format!("Copy {folder}")), "{}", replace.printed());
+        }
+        fs::rename(work.path("away"), work.path("fleet.archive")).unwrap();
+        assert!(work.run("certificate list --fleet fleet").contains("revoked"));
+        wait_for("the removal", || work.status()["voters"] == json!([0, 1]));
+    });
+}
+
+#[test]
 fn roots_commands_leave_every_file_to_the_folders_owner() {
     in_private_network(|| {
         let (work, _edges) = fleet_on_loopback();
