@@ -5,24 +5,22 @@
 //! byte that it still has that version. Where it can't, two whole copies in a row must be the same.
 //! An expected hash stands in for all of this, and for TLS.
 
+use std::fs;
 use std::io::Read;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
-use std::{env, fs};
 
 use anyhow::{Context, Error, Result, anyhow, bail, ensure};
-use http::Uri;
 use indicatif::DecimalBytes;
-use reqwest::blocking::{Client, Response};
-use reqwest::{Certificate, StatusCode, Url, header};
+use reqwest::blocking::Response;
+use reqwest::{StatusCode, Url, header};
 
+use super::client::{Client, Failure};
 use super::response::Head;
 use super::spool::{Spool, Version};
 use super::{CHUNK, Source, VOUCH, check_length, page};
 use crate::meter::Meter;
 
-/// A server that sends nothing for this long is asked again.
-const SILENCE: Duration = Duration::from_secs(20);
 /// The pause between attempts that get no further doubles from the first to the second.
 const PAUSE: (Duration, Duration) = (Duration::from_millis(250), Duration::from_secs(4));
 /// The longest `Retry-After` that is waited for.
@@ -50,18 +48,6 @@ enum Ending {
     Confirmed,
 }
 
-enum Failure {
-    /// Another attempt may do better, after at least this long.
-    Passing(Error, Duration),
-    Lasting(Error),
-}
-
-impl From<Error> for Failure {
-    fn from(error: Error) -> Self {
-        Self::Lasting(error)
-    }
-}
-
 impl<'a> Download<'a> {
     pub fn new(url: &'a Url, source: &'a Source) -> Result<Self> {
         let has_hash = source.expect_hash.is_some();
@@ -69,20 +55,7 @@ impl<'a> Download<'a> {
             url.scheme() == "https" || has_hash,
             "anyone on the path can change what http:// gives: use https://, or give --expect-hash"
         );
-        check_proxies()?;
-        let mut client = Client::builder()
-            .user_agent(concat!("tidecast/", env!("CARGO_PKG_VERSION")))
-            .https_only(!has_hash)
-            .referer(false)
-            .timeout(SILENCE);
-        if let Some(path) = &source.ca_file {
-            let pem = tidecast_trust::read_text(path)?;
-            let authorities = Certificate::from_pem_bundle(pem.as_bytes())
-                .with_context(|| format!("can't read {}", path.display()))?;
-            ensure!(!authorities.is_empty(), "{} holds no PEM certificate", path.display());
-            client = client.tls_certs_only(authorities);
-        }
-        Ok(Self { client: client.build()?, url, source, has_let_it_settle: false })
+        Ok(Self { client: Client::new(source)?, url, source, has_let_it_settle: false })
     }
 
     /// Names its spool. With a hash, a mirror or a signed URL that has been renewed resumes too.
@@ -228,17 +201,20 @@ impl<'a> Download<'a> {
         Ok(Ending::Fetched)
     }
 
-    fn ask(&self, from: Option<u64>, validator: Option<&str>) -> Result<Response, Failure> {
-        let mut request =
-            self.client.get(self.url.clone()).header(header::ACCEPT_ENCODING, "identity");
-        if let Some(from) = from {
-            request = request.header(header::RANGE, format!("bytes={from}-"));
-            // With a hash, any mirror's bytes will do, whatever it calls their version.
-            if let Some(validator) = validator.filter(|_| self.source.expect_hash.is_none()) {
-                request = request.header(header::IF_RANGE, validator);
-            }
+    fn ask(&mut self, from: Option<u64>, validator: Option<&str>) -> Result<Response, Failure> {
+        let range = from.map(|from| format!("bytes={from}-"));
+        // With a hash, any mirror's bytes will do, whatever it calls their version.
+        let validator = validator.filter(|_| from.is_some() && self.source.expect_hash.is_none());
+        let fields = [
+            (header::ACCEPT_ENCODING, Some("identity")),
+            (header::RANGE, range.as_deref()),
+            (header::IF_RANGE, validator),
+        ];
+        let mut headers = header::HeaderMap::new();
+        for (name, value) in fields.into_iter().filter_map(|(name, value)| Some((name, value?))) {
+            headers.insert(name, value.parse().context("the source's version is not valid")?);
         }
-        request.send().map_err(unanswered)
+        self.client.get(self.url.clone(), headers)
     }
 
     fn version(&self, head: &Head) -> Version {
@@ -314,22 +290,6 @@ impl<'a> Download<'a> {
     }
 }
 
-/// reqwest ignores a proxy that it can't read, and would connect directly.
-fn check_proxies() -> Result<()> {
-    let names = ["HTTPS_PROXY", "HTTP_PROXY", "ALL_PROXY"];
-    for name in names.into_iter().flat_map(|name| [name.to_owned(), name.to_lowercase()]) {
-        let value = env::var_os(&name).unwrap_or_default();
-        let is_usable = Uri::try_from(value.as_encoded_bytes()).is_ok_and(|proxy| {
-            proxy.host().is_some() && matches!(proxy.scheme_str(), None | Some("http" | "https"))
-        });
-        ensure!(
-            value.is_empty() || is_usable,
-            "{name} is not an http:// or https:// URL. Percent-encode any marks in its user and password"
-        );
-    }
-    Ok(())
-}
-
 /// Whether a body that starts at `from` has the bytes that the spool holds from there.
 fn repeats(body: &mut Response, spool: &Spool, from: u64) -> Result<bool, Failure> {
     let held = spool.read(from, OVERLAP)?;
@@ -348,27 +308,6 @@ fn refused(status: StatusCode, retry_after: Option<Duration>) -> Failure {
     match status.is_server_error() || matches!(status.as_u16(), 408 | 429) {
         true => Failure::Passing(error, retry_after.unwrap_or_default()),
         false => error.into(),
-    }
-}
-
-fn unanswered(error: reqwest::Error) -> Failure {
-    // Its causes are left out, as they repeat the whole URL that it was sent to.
-    if error.is_redirect() || error.is_builder() {
-        return anyhow!("it redirects over 10 times, or to a URL that is not https://").into();
-    }
-    let error = Error::from(error.without_url());
-    // The TLS library's error is wrapped where it can't be told by its type.
-    match error.root_cause().to_string().as_str() {
-        cause if cause.contains("certificate") => {
-            error.context("the server is not trusted (--ca-file names a private authority)").into()
-        }
-        // Behind a proxy, reqwest gives TLS an IPv6 address with its brackets.
-        "Invalid Server Name" => anyhow!(
-            "through a proxy, a URL's host must be a valid name or an IPv4 address: \
-             use one of those, or download the file and publish that"
-        )
-        .into(),
-        _ => Failure::Passing(error, Duration::ZERO),
     }
 }
 

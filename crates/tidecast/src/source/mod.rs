@@ -3,10 +3,12 @@
 //! Edges prove each block against the whole object's hash, so all of it must be read before any is
 //! sent. What is not a regular file is therefore copied to the spool folder first.
 
+mod client;
 mod http;
 mod page;
 mod response;
 mod spool;
+mod tunnel;
 pub mod writers;
 
 use std::fs::{self, File};

@@ -1,9 +1,10 @@
 //! Private keys that have found their way into something that is published.
 
-use std::io::Write;
+use std::io::{Cursor, Write};
 
 use flate2::Compression;
 use flate2::write::{DeflateEncoder, ZlibEncoder};
+use sevenz_rust2::{ArchiveEntry, ArchiveWriter};
 
 use crate::harness::Workdir;
 
@@ -111,15 +112,44 @@ fn a_key_is_found_in_a_pack_of_zlib_lz4_or_bzip2_entries() {
     }
 }
 
-/// A known issue. Nothing shows where such a stream starts.
 #[test]
-#[should_panic(expected = "the key was published")]
 fn a_key_is_found_in_compressed_data_that_has_no_header() {
     let (work, _up) = Workdir::with_fleet();
-    let mut bare = DeflateEncoder::new(Vec::new(), Compression::default());
-    bare.write_all(&std::fs::read(work.path("fleet/admin.key")).unwrap().repeat(2)).unwrap();
-    std::fs::write(work.path("pack"), bare.finish().unwrap()).unwrap();
-    let mut publish = work.start("publish --fleet fleet pack --name pack");
+    let key = std::fs::read(work.path("fleet/admin.key")).unwrap();
+    let numbers = String::from_iter((0..99_999).map(|it| format!("{it}\n"))).into_bytes();
+    for entry in [key.repeat(2), [&numbers[..], &key].concat()] {
+        let mut bare = DeflateEncoder::new(vec![7; 1_048_570], Compression::default());
+        bare.write_all(&entry).unwrap();
+        std::fs::write(work.path("pack"), bare.finish().unwrap()).unwrap();
+        work.refuse("publish --fleet fleet pack --name pack", OURS);
+    }
+}
+
+#[test]
+fn a_key_is_found_in_a_7z_archive_and_a_damaged_one_is_published() {
+    let (work, _up) = Workdir::with_fleet();
+    let key = std::fs::read(work.path("fleet/admin.key")).unwrap().repeat(9);
+    let mut archive = ArchiveWriter::new(Cursor::new(Vec::new())).unwrap();
+    for (name, bytes) in [("data", &[7; 9999][..]), ("key", &key)] {
+        archive.push_archive_entry(ArchiveEntry::new_file(name), Some(bytes)).unwrap();
+    }
+    let archive = archive.finish().unwrap().into_inner();
+    // An installer has its archive after its program.
+    for program in [&b""[..], b"MZ and so on"] {
+        std::fs::write(work.path("pack"), [program, &archive].concat()).unwrap();
+        work.refuse("publish --fleet fleet pack --name pack", OURS);
+    }
+    std::fs::write(work.path("pack"), &archive[..40]).unwrap();
+    work.run("publish --fleet fleet pack --name pack --unchecked");
+}
+
+/// A known issue. Neither the start of such a stream nor its settings can be told from its bytes.
+#[test]
+#[should_panic(expected = "the key was published")]
+fn a_key_is_found_under_any_compression() {
+    let (work, _up) = Workdir::with_fleet();
+    build_with(&work, "xz --format=raw --lzma1 <fleet/admin.key >build/x");
+    let mut publish = work.start("publish --fleet fleet build --name game-1");
     assert!(!publish.end().success(), "the key was published");
 }
 

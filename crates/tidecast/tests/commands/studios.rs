@@ -68,7 +68,6 @@ fn it_can_neither_see_nor_change_anything_else() {
     for command in ["revoke den", "revocations", "network show", "token-key list", "drain 0"] {
         work.refuse(&format!("{command} --fleet ci"), "does not allow that");
     }
-    work.refuse("publish --fleet ci rival-file --name game-stolen", "only the operator");
     work.refuse("get --fleet ci rival-1 -o game", "not for that name");
     work.refuse("certificate issue-studio --fleet fleet game-two --dir two", "would overlap");
 
@@ -127,6 +126,20 @@ fn nor_is_all_but_one_byte_of_the_file() {
     let (work, _up) = two_studios();
     work.write("secret", 500_000);
     work.refuse("publish --fleet fleet secret --name rival-live", "is a branch");
+    only_all_of_the_secret_lists_it(&work);
+}
+
+#[test]
+fn a_file_that_another_has_listed_is_published_by_one_who_has_all_of_it() {
+    let (work, _up) = two_studios();
+    let hash = work.publish("secret", 500_000);
+    only_all_of_the_secret_lists_it(&work);
+    work.run("withdraw --fleet ci game-x");
+    work.run("get --fleet fleet secret -o copy");
+    assert_eq!(work.hash("copy"), hash);
+}
+
+fn only_all_of_the_secret_lists_it(work: &Workdir) {
     let (guess, mut bytes) = (work.path("guess"), fs::read(work.path("secret")).unwrap());
     fs::write(&guess, &bytes).unwrap();
     bytes[333_333] ^= 1;
@@ -189,15 +202,22 @@ fn a_studios_folder_works_after_up_has_started_again() {
 
 /// A known issue. Edges store an object once, whoever lists it.
 #[test]
-#[should_panic(expected = "it was told that the edges hold the file")]
+#[should_panic(expected = "it did not have to send the file")]
 fn it_cannot_tell_that_the_edges_hold_a_file_of_anothers() {
-    let (work, _up) = Workdir::with_fleet();
-    work.run("certificate issue-studio --fleet fleet game --dir ci");
-    work.publish("rival-file", 50_000);
-    let mut publish = work.start("publish --fleet ci rival-file --name game-file");
-    publish.end();
-    assert!(
-        !publish.printed().contains("only the operator"),
-        "it was told that the edges hold the file"
-    );
+    const LENGTH: usize = 8_000_000;
+    let mut has_sent_it = false;
+    in_private_network(|| {
+        let (work, _up) = Workdir::with_fleet();
+        work.run("certificate issue-studio --fleet fleet game --dir ci");
+        work.publish("rival-file", LENGTH);
+        let carried = || -> usize {
+            let devices = fs::read_to_string("/proc/thread-self/net/dev").unwrap();
+            let mut words = devices.split_whitespace().skip_while(|word| *word != "lo:");
+            words.nth(1).unwrap().parse().unwrap()
+        };
+        let before = carried();
+        work.run("publish --fleet ci rival-file --name game-file");
+        has_sent_it = carried() - before >= LENGTH;
+    });
+    assert!(has_sent_it, "it did not have to send the file");
 }

@@ -42,34 +42,20 @@ impl Server {
                 own(name).and(to.iter().try_for_each(|next| own(&next.build)))
             }
             Request::Upload { layout, .. } | Request::Keep { layout } => {
-                require(self.claims.is_open(prefix, layout))?;
-                self.check_object(prefix, layout)
+                require(self.claims.is_open(prefix, layout))
             }
             Request::Hold { name, layout, proof } => {
                 own(name)?;
                 let shown = proof.as_ref().filter(|it| is_last_block(layout, &it.last_block));
-                shown.ok_or_else(|| refused(UNPROVEN))?;
-                self.check_object(prefix, layout)
+                shown.map(drop).ok_or_else(|| refused(UNPROVEN))
             }
             Request::Publish { name, layout, .. } => {
                 own(name).and(require(self.claims.is_open(prefix, layout)))?;
-                self.check_object(prefix, layout)?;
                 require(self.claims.is_proven(name, layout))?;
                 let absent = || Failure::NotNow("it has no whole copy".into());
                 self.store.object(layout).map(drop).ok_or_else(absent)
             }
             _ => Err(refused("a studio's certificate does not allow that")),
-        }
-    }
-
-    /// Edges store an object once, and a studio has no business with one that only others list.
-    fn check_object(&self, prefix: &str, layout: &Layout) -> Answer<()> {
-        let catalogue = self.catalogue(true);
-        let same = catalogue.titles.iter().filter(|it| it.1.layout.object() == layout.object());
-        let owned = Vec::from_iter(same.map(|(name, _)| name.as_str().starts_with(prefix)));
-        match owned.is_empty() || owned.contains(&true) {
-            true => Ok(()),
-            false => Err(refused("only the operator can publish these bytes under another name")),
         }
     }
 

@@ -1,0 +1,84 @@
+//! Fetches `https://` URLs whose hosts are IPv6 addresses through a proxy.
+//!
+//! In its own tunnels, reqwest gives TLS such an address with its brackets, which fails. So the tunnel is made
+//! here, and reqwest reaches it through a Unix socket.
+
+use std::io;
+use std::os::unix::fs::PermissionsExt;
+use std::path::PathBuf;
+use std::sync::{Arc, Mutex, PoisonError};
+
+use anyhow::{Context, Error, Result, ensure};
+use http::Uri;
+use hyper_util::client::legacy::connect::HttpConnector;
+use hyper_util::client::legacy::connect::proxy::Tunnel as Connect;
+use hyper_util::client::proxy::matcher::{Intercept, Matcher};
+use hyper_util::rt::TokioIo;
+use reqwest::Url;
+use tempfile::TempDir;
+use tokio::net::UnixListener;
+use tokio::runtime::{Builder, Runtime};
+use tower_service::Service;
+
+/// One connection to a URL's server. It ends when this is dropped.
+pub struct Tunnel {
+    runtime: Runtime,
+    folder: TempDir,
+    failure: Arc<Mutex<Option<Error>>>,
+}
+
+/// The proxy, if a URL needs a tunnel.
+pub fn proxy_for(url: &Url) -> Option<Intercept> {
+    let is_affected = url.scheme() == "https" && url.host_str()?.starts_with('[');
+    Matcher::from_env().intercept(&origin(url).filter(|_| is_affected)?)
+}
+
+impl Tunnel {
+    pub fn open(url: &Url, proxy: &Intercept) -> Result<Self> {
+        ensure!(
+            proxy.uri().scheme_str() != Some("https"),
+            "through an https:// proxy, a URL's host must be a name or an IPv4 address: \
+             use one of those, or download the file and publish that"
+        );
+        let runtime = Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
+        // Only its owner can enter it, and so use the proxy's password.
+        let folder =
+            tempfile::Builder::new().permissions(PermissionsExt::from_mode(0o700)).tempdir()?;
+        let tunnel = Self { runtime, folder, failure: Arc::default() };
+        let mut connect = Connect::new(proxy.uri().clone(), HttpConnector::new());
+        if let Some(password) = proxy.basic_auth() {
+            connect = connect.with_auth(password.clone());
+        }
+        let (origin, failure) =
+            (origin(url).context("its host is not valid")?, tunnel.failure.clone());
+        let entered = tunnel.runtime.enter();
+        let listener = UnixListener::bind(tunnel.socket())?;
+        tokio::spawn(async move {
+            let (mut near, _) = listener.accept().await?;
+            match connect.call(origin).await {
+                Ok(far) => {
+                    _ = tokio::io::copy_bidirectional(&mut near, &mut TokioIo::new(far)).await?
+                }
+                Err(error) => {
+                    *failure.lock().unwrap_or_else(PoisonError::into_inner) = Some(error.into())
+                }
+            }
+            io::Result::Ok(())
+        });
+        drop(entered);
+        Ok(tunnel)
+    }
+
+    pub fn socket(&self) -> PathBuf {
+        self.folder.path().join("socket")
+    }
+
+    /// Why the proxy gave no tunnel, if it did not.
+    pub fn failure(&self) -> Option<Error> {
+        self.failure.lock().unwrap_or_else(PoisonError::into_inner).take()
+    }
+}
+
+fn origin(url: &Url) -> Option<Uri> {
+    url.origin().ascii_serialization().parse().ok()
+}

@@ -1,0 +1,55 @@
+//! Keeps the private keys of fleets, studios and login services out of what is published.
+
+mod bare_deflate;
+mod unpack;
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, bail};
+use tidecast_edge::admin::Client;
+use tidecast_trust::KeySearch;
+
+use crate::FleetOption;
+
+/// Fails if a file has such a key.
+pub fn check_file(fleet: &FleetOption, client: &Client, file: &Path) -> Result<()> {
+    match find(fleet, client, [file.into()])? {
+        Some((_, key)) => bail!("it holds {key}, which every player would get"),
+        None => Ok(()),
+    }
+}
+
+/// Fails if any file of a build has such a key.
+pub fn check_build(
+    fleet: &FleetOption,
+    client: &Client,
+    files: impl Iterator<Item = PathBuf>,
+) -> Result<()> {
+    match find(fleet, client, files)? {
+        Some((file, key)) => {
+            bail!("{file:?} holds {key}, which every player would get. Take it out of the build")
+        }
+        None => Ok(()),
+    }
+}
+
+fn find(
+    fleet: &FleetOption,
+    client: &Client,
+    files: impl IntoIterator<Item = PathBuf>,
+) -> Result<Option<(PathBuf, &'static str)>> {
+    let mut search = KeySearch::new(&fleet.open()?);
+    for path in files {
+        let read = unpack::search_file(&mut search, &path);
+        read.with_context(|| format!("can't read {}", path.display()))?;
+    }
+    if let Some(file) = search.made_by_tidecast() {
+        return Ok(Some((file.into(), "one of Tidecast's private keys")));
+    }
+    for (signature, file) in search.signatures() {
+        if client.is_by_token_key(signature)? {
+            return Ok(Some((file.into(), "a private key that signs this fleet's tokens")));
+        }
+    }
+    Ok(None)
+}

@@ -1,0 +1,222 @@
+//! Reads a file for the search, and whatever is compressed in it.
+
+use std::fs::File;
+use std::io::{self, BufRead, BufReader, Cursor, Read, Seek, SeekFrom};
+use std::ops::Range;
+use std::path::Path;
+
+use flate2::bufread::{DeflateDecoder, GzDecoder, ZlibDecoder};
+use memchr::memmem::find_iter;
+use sevenz_rust2::{ArchiveReader, Password};
+use tidecast_trust::KeySearch;
+
+use super::bare_deflate;
+
+const CHUNK_BYTES: u64 = 1 << 20;
+/// How each form starts. Zlib has a start for each of its levels.
+const MAGICS: [(&[u8], Form); 11] = [
+    (b"\x1f\x8b\x08", Form::Gzip),
+    (b"PK\x03\x04", Form::ZipEntry),
+    (b"\x28\xb5\x2f\xfd", Form::Zstandard),
+    (b"\xfd7zXZ\0", Form::Xz),
+    (b"7z\xbc\xaf\x27\x1c", Form::SevenZip),
+    (b"BZh", Form::Bzip2),
+    (b"\x04\x22\x4d\x18", Form::Lz4),
+    (b"\x78\x01", Form::Zlib),
+    (b"\x78\x5e", Form::Zlib),
+    (b"\x78\x9c", Form::Zlib),
+    (b"\x78\xda", Form::Zlib),
+];
+/// How many layers of compression are opened.
+const LAYERS: u8 = 3;
+/// So much is searched of something that is compressed inside something compressed.
+const OF_AN_INNER_LAYER: u64 = 1 << 20;
+/// Pixels or samples can repeat a magic number. It is given up after so many false starts in one chunk.
+const FALSE_STARTS: usize = 64;
+/// The most memory that a 7z archive may ask for, in KiB.
+const SEVEN_ZIP_KIB: usize = 1 << 20;
+
+#[derive(Clone, Copy, PartialEq)]
+enum Form {
+    Gzip,
+    ZipEntry,
+    Zstandard,
+    Xz,
+    SevenZip,
+    Bzip2,
+    Lz4,
+    Zlib,
+    BareDeflate,
+}
+
+/// The file at `path`, or with a `layer` above 0, something that is compressed in it.
+struct Stream<'a> {
+    search: &'a mut KeySearch,
+    path: &'a Path,
+    layer: u8,
+}
+
+pub fn search_file(search: &mut KeySearch, path: &Path) -> io::Result<()> {
+    Stream { search, path, layer: 0 }.read(&mut File::open(path)?)
+}
+
+impl Stream<'_> {
+    fn read(&mut self, stream: &mut dyn Read) -> io::Result<()> {
+        let (mut bytes, mut offset, mut unpacked) = (Vec::new(), 0, Vec::new());
+        loop {
+            // What came before an error is searched too, since a pack may cut a stream short.
+            let outcome = (&mut *stream).take(CHUNK_BYTES).read_to_end(&mut bytes);
+            let has_more = outcome.as_ref().is_ok_and(|length| *length as u64 == CHUNK_BYTES);
+            let done = bytes.len() - if has_more { KeySearch::LONGEST } else { 0 };
+            self.search.note(&bytes, self.path);
+            if self.layer < LAYERS {
+                self.unpack_chunk((&bytes, offset), done, &mut unpacked)?;
+            }
+            if !has_more {
+                return outcome.map(drop);
+            }
+            bytes.drain(..done);
+            offset += done as u64;
+            unpacked.retain(|(_, range)| range.end > offset);
+        }
+    }
+
+    /// Opens what starts in the first `done` bytes of a chunk. `unpacked` has what decoders have read already.
+    fn unpack_chunk(
+        &mut self,
+        (bytes, offset): (&[u8], u64),
+        done: usize,
+        unpacked: &mut Vec<(Form, Range<u64>)>,
+    ) -> io::Result<()> {
+        for (magic, form) in MAGICS {
+            let starts = find_iter(bytes, magic).take_while(|start| *start < done);
+            self.open_each(form, starts, (bytes, offset), unpacked)?;
+        }
+        // Whatever has a header is not searched again for the stream behind it.
+        let mut known = Vec::from_iter(unpacked.iter().map(|it| it.1.clone()));
+        known.sort_by_key(|range| range.start);
+        let end = offset + done as u64;
+        let (mut starts, mut from) = (Vec::new(), offset);
+        for range in known.into_iter().chain(Some(end..end)) {
+            let gap = [from, range.start].map(|at| (at.clamp(offset, end) - offset) as usize);
+            starts.extend(bare_deflate::starts(bytes, gap[0]..gap[1]));
+            from = from.max(range.end);
+        }
+        self.open_each(Form::BareDeflate, starts.into_iter(), (bytes, offset), unpacked)
+    }
+
+    fn open_each(
+        &mut self,
+        form: Form,
+        starts: impl Iterator<Item = usize>,
+        (bytes, offset): (&[u8], u64),
+        unpacked: &mut Vec<(Form, Range<u64>)>,
+    ) -> io::Result<()> {
+        let earlier = unpacked.iter().filter(|it| it.0 == form && it.1.start < offset);
+        let (mut until, mut false_starts) = (earlier.map(|it| it.1.end).max().unwrap_or(0), 0);
+        for start in starts {
+            let (head, at) = (&bytes[start..], offset + start as u64);
+            if false_starts == FALSE_STARTS {
+                break;
+            } else if at < until {
+                continue;
+            }
+            let (is_true, length) = match self.layer {
+                0 => {
+                    self.open(form, head, BufReader::new(Tail::of(File::open(self.path)?, at)?))?
+                }
+                _ => self.open(form, head, Cursor::new(head))?,
+            };
+            false_starts += usize::from(!is_true);
+            // A false start may have read over a true one, but not for long.
+            if is_true || length > CHUNK_BYTES {
+                until = at + length;
+                unpacked.push((form, at..until));
+            }
+        }
+        Ok(())
+    }
+
+    /// Searches what `packed` holds, which begins with `head`. Returns whether it ended well, and where.
+    fn open(
+        &mut self,
+        form: Form,
+        head: &[u8],
+        mut packed: impl BufRead + Seek,
+    ) -> io::Result<(bool, u64)> {
+        let most = if self.layer == 0 { u64::MAX } else { OF_AN_INNER_LAYER };
+        let mut inner = Stream { search: self.search, path: self.path, layer: self.layer + 1 };
+        let outcome =
+            unpack(form, head, &mut packed, &mut |plain| inner.read(&mut plain.take(most)));
+        // An archive's entries may be in forms that only the other decoders know.
+        let length = if form == Form::SevenZip && outcome.is_err() {
+            0
+        } else {
+            packed.stream_position()?
+        };
+        Ok((outcome.is_ok(), length))
+    }
+}
+
+/// Shows `read` each thing that `packed` holds.
+fn unpack(
+    form: Form,
+    head: &[u8],
+    packed: &mut (impl BufRead + Seek),
+    read: &mut dyn FnMut(&mut dyn Read) -> io::Result<()>,
+) -> io::Result<()> {
+    const DEFLATE: u64 = 8;
+    let number = |at| Some(u64::from(u16::from_le_bytes(*head.get(at..)?.first_chunk()?)));
+    match form {
+        Form::Gzip => read(&mut GzDecoder::new(packed)),
+        Form::Zlib => read(&mut ZlibDecoder::new(packed)),
+        Form::BareDeflate => read(&mut DeflateDecoder::new(packed)),
+        Form::Xz => read(&mut lzma_rust2::XzReader::new(packed, false)),
+        Form::Bzip2 => read(&mut bzip2::bufread::BzDecoder::new(packed)),
+        Form::Lz4 => read(&mut lz4_flex::frame::FrameDecoder::new(packed)),
+        Form::Zstandard => read(&mut zstd::Decoder::with_buffer(packed)?.single_frame()),
+        // The header has the method at 8, and the lengths of the two fields that follow it at 26 and 28.
+        Form::ZipEntry => match [8, 26, 28].map(number) {
+            [Some(DEFLATE), Some(name), Some(extra)] => {
+                packed.seek(SeekFrom::Start(30 + name + extra))?;
+                read(&mut DeflateDecoder::new(packed))
+            }
+            _ => Ok(()),
+        },
+        Form::SevenZip => {
+            ArchiveReader::new_with_memory_limit(packed, Password::empty(), SEVEN_ZIP_KIB)
+                .and_then(|mut archive| {
+                    archive.for_each_entries(|_, entry| Ok(read(entry).map(|()| true)?))
+                })
+                .map_err(io::Error::other)
+        }
+    }
+}
+
+/// A file from an offset on, as if that were its start.
+struct Tail {
+    file: File,
+    start: u64,
+}
+
+impl Tail {
+    fn of(mut file: File, start: u64) -> io::Result<Self> {
+        file.seek(SeekFrom::Start(start)).map(|start| Self { file, start })
+    }
+}
+
+impl Read for Tail {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        self.file.read(buffer)
+    }
+}
+
+impl Seek for Tail {
+    fn seek(&mut self, to: SeekFrom) -> io::Result<u64> {
+        let to = match to {
+            SeekFrom::Start(at) => SeekFrom::Start(self.start.saturating_add(at)),
+            relative => relative,
+        };
+        Ok(self.file.seek(to)?.saturating_sub(self.start))
+    }
+}
