@@ -24,6 +24,11 @@ class Handler(http.server.BaseHTTPRequestHandler):
 
     def do_GET(self):
         CALLERS.append(self.client_address[0].removeprefix("::ffff:"))
+        if self.path.startswith("/to/"):
+            self.send_response(302)
+            self.send_header("Location", self.path.removeprefix("/to/"))
+            self.send_header("Content-Length", 0)
+            return self.end_headers()
         self.send_response(200)
         self.send_header("ETag", '"a"')
         self.send_header("Content-Length", len(DATA))

@@ -44,7 +44,12 @@ impl Chain {
 
 impl State {
     pub(super) fn anticipate(&mut self, verdict: &Verdict, in_force: &InForce) {
-        verdict.restriction().iter().for_each(|it| self.restrict(it));
+        match verdict.restriction() {
+            Some(Edit::SetNetwork(map)) => {
+                self.limited_map(&map).into_iter().for_each(|it| self.make(&it))
+            }
+            other => other.iter().for_each(|it| self.restrict(it)),
+        }
         let Verdict::Made(Edit::SetBranch { name, branch, now, .. }) = verdict else { return };
         let Some(old) = self.catalogue.branches.get(name) else { return };
         let had = in_force.get(name).map_or(&[][..], Vec::as_slice);

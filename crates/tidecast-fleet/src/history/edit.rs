@@ -78,13 +78,24 @@ impl Edit {
     }
 
     /// The part of it that may take access away. The time of a release or of a branch's move does,
-    /// if it is later than the last.
+    /// if it is later than the last. A map does, if it drops a relay or narrows its titles.
     pub(crate) fn restriction(&self) -> Option<Self> {
         match self {
             Self::Publish(name, Title { release_at: Some(at), .. })
             | Self::Reschedule(name, at) => Some(Self::Reschedule(name.clone(), *at)),
-            Self::SetBranch { .. } => Some(self.clone()),
-            _ => self.is_ban().then(|| self.clone()),
+            Self::SetBranch { .. }
+            | Self::SetNetwork(_)
+            | Self::Withdraw(_)
+            | Self::Revoke(_)
+            | Self::RemoveTokenKey(_)
+            | Self::RevokeCertificates(_) => Some(self.clone()),
+            Self::Publish(_, Title { release_at: None, .. })
+            | Self::Unrevoke(_)
+            | Self::SeedNetwork(_)
+            | Self::AddTokenKeys(_)
+            | Self::SeedTokenKeys(_) => None,
+            // Edges are told apart by the committed state.
+            Self::AddEdge(_) | Self::MoveEdge(_) | Self::RemoveEdge(_) => None,
         }
     }
 }

@@ -1,8 +1,10 @@
 //! For tests: a leader that takes a studio's commands, and an archive that takes its entries when it is told to.
 
-use tidecast_wire::catalogue::{Branch, Catalogue, HELD, Move, Plan, Title};
+use tidecast_wire::catalogue::{Branch, Catalogue, HELD, Move, Plan, Provider, Title};
 use tidecast_wire::ids::{Name, ObjectId};
 use tidecast_wire::layout::Layout;
+use tidecast_wire::network_map::{NetworkMap, Relay};
+use tidecast_wire::relay::RelayKey;
 use tidecast_wire::secret::Secret;
 
 use super::backlog::in_force;
@@ -148,4 +150,31 @@ pub fn moving(branch: &str, build: &str, at: u64, now: u64) -> Edit {
 
 pub fn removing(branch: &str, now: u64) -> Edit {
     Edit::SetBranch { name: name(branch), branch: None, now, releases: Vec::new() }
+}
+
+/// A map with a relay for each of these prefixes of titles. Each has the key and the name of its place.
+pub fn map(prefixes: &[Option<&str>]) -> Edit {
+    let provider = Provider {
+        slowest_line_bps: 1 << 23,
+        fastest_line_bps: 1 << 26,
+        backbone_bps: 1 << 30,
+        narrowest_link_bps: 1 << 30,
+    };
+    let relay = |(nth, prefix): (u8, &Option<&str>)| Relay {
+        name: name(&nth.to_string()),
+        link: 0,
+        address: ([192, 0, 2, 1 + nth], 443).into(),
+        rate_bps: 1,
+        key: RelayKey([nth; 32]),
+        title_prefix: prefix.map(name),
+        ipv6_address: None,
+        origin: None,
+    };
+    let relays = (0..).zip(prefixes).map(relay).collect();
+    Edit::SetNetwork(NetworkMap::simplest(&provider).unwrap().with_relays(relays).unwrap().into())
+}
+
+pub fn relays_prefixes(catalogue: &Catalogue) -> Vec<Option<&str>> {
+    let relays = catalogue.network.iter().flat_map(|map| map.relays());
+    relays.map(|it| it.title_prefix.as_ref().map(Name::as_str)).collect()
 }

@@ -176,6 +176,7 @@ impl State {
             }
             Edit::Revoke(consoles) => consoles.retain(|it| catalogue.revoked.contains(it)),
             Edit::Reschedule(name, at) => cap(name, at),
+            Edit::SetNetwork(map) => is_undone = catalogue.network.as_ref() != Some(map),
             Edit::SetBranch { name, branch, releases, .. } => {
                 *branch = catalogue.branches.get(name).cloned();
                 releases.iter_mut().for_each(|(title, at)| cap(title, at));

@@ -23,6 +23,11 @@ impl State {
                 consoles.retain(|it| !is_granted(&Subject::Console(it.clone())))
             }
             Edit::Reschedule(title, at) => cap(title, at),
+            // The entry has the whole map, which an edge of 0.5 can set too.
+            Edit::SetNetwork(lost) => {
+                let nothing_left = || Rejection::Overtaken(Subject::Network.to_string());
+                restriction = self.limited_map(lost).ok_or_else(nothing_left)?;
+            }
             Edit::SetBranch { releases, .. } => {
                 releases.retain(|(title, _)| !is_undone(title, |it| it.timed));
                 releases.iter_mut().for_each(|(title, at)| cap(title, at));

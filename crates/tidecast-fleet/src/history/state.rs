@@ -9,6 +9,7 @@ use immutable_chunkmap::set::SetS;
 use tidecast_trust::Revocations;
 use tidecast_wire::catalogue::{Catalogue, Title};
 use tidecast_wire::ids::{EdgeId, Name};
+use tidecast_wire::network_map::NetworkMap;
 
 use super::edit::Edit;
 use super::embargoes::Embargoes;
@@ -172,6 +173,12 @@ impl State {
             }
             ban => self.make(ban),
         }
+    }
+
+    /// The edit that takes from the present map's relays whatever `other` does not give them, if that is anything.
+    pub(super) fn limited_map(&self, other: &NetworkMap) -> Option<Edit> {
+        let limited = self.catalogue.network.as_ref()?.with_relays_limited_by(other)?;
+        Some(Edit::SetNetwork(limited.into()))
     }
 
     pub(super) fn make(&mut self, edit: &Edit) {

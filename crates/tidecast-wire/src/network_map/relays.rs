@@ -118,6 +118,27 @@ impl NetworkMap {
         &self.relays.all
     }
 
+    /// This map, with no relay or cache that may hold a title which `other` keeps from it. It is `None` if
+    /// that takes nothing away.
+    pub fn with_relays_limited_by(&self, other: &Self) -> Option<Self> {
+        let limited = |relay: &Relay| {
+            let theirs = other.relay_or_cache(relay.key)?;
+            let title_prefix = match (&relay.title_prefix, &theirs.title_prefix) {
+                (own, None) => own,
+                (Some(own), _) if theirs.may_hold(own) => &relay.title_prefix,
+                (_, Some(narrower)) if relay.may_hold(narrower) => &theirs.title_prefix,
+                _ => return None,
+            };
+            let keeps_its_part = relay.origin.is_some() || theirs.origin.is_none();
+            keeps_its_part.then(|| Relay { title_prefix: title_prefix.clone(), ..relay.clone() })
+        };
+        let mut all = Vec::from_iter(self.relays().iter().filter_map(limited));
+        let keys = BTreeSet::from_iter(all.iter().map(|it| it.key));
+        all.retain(|it| it.origin.is_none_or(|origin| keys.contains(&origin)));
+        (all != self.relays())
+            .then(|| self.clone().with_relays(all).expect("they were valid with more"))
+    }
+
     /// The relay that has a key. A cache's key gives it no standing with the fleet.
     pub fn relay(&self, key: RelayKey) -> Option<&Relay> {
         self.relay_or_cache(key).filter(|it| it.origin.is_none())

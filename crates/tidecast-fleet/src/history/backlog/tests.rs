@@ -5,7 +5,9 @@ use rand::{Rng, SeedableRng};
 
 use super::*;
 use crate::history::command::Intent;
-use crate::history::fixture::{Fleet, NOW, SOON, TOMORROW, moving, name, removing};
+use crate::history::fixture::{
+    Fleet, NOW, SOON, TOMORROW, map, moving, name, relays_prefixes, removing,
+};
 
 const BUILDS: [&str; 4] = ["old", "a", "b", "c"];
 const BRANCHES: [&str; 2] = ["live", "beta"];
@@ -73,6 +75,16 @@ fn a_rollback_leaves_a_release_that_no_move_made() {
         fleet.confirm();
         assert_eq!(fleet.out("new", NOW), 2);
     }
+}
+
+#[test]
+fn a_relay_may_hold_only_what_both_maps_allow() {
+    let mut fleet = Fleet::new();
+    fleet.edit(map(&[None, Some("a"), Some("ab"), Some("a"), None]));
+    fleet.is_archive_down = true;
+    fleet.edit(map(&[Some("a"), None, Some("a"), Some("b")]));
+    fleet.edit(map(&[None; 6]));
+    assert_eq!(relays_prefixes(&fleet.shown()), [Some("a"), Some("a"), Some("ab")]);
 }
 
 /// What a player with a token for one branch finds.

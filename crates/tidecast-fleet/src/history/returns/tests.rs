@@ -1,5 +1,5 @@
 use tidecast_trust::ArchiveKey;
-use tidecast_wire::catalogue::{Branch, Move, Plan};
+use tidecast_wire::catalogue::{Branch, Catalogue, Move, Plan};
 use tidecast_wire::ids::ObjectId;
 use tidecast_wire::layout::Layout;
 use tidecast_wire::secret::Secret;
@@ -8,6 +8,7 @@ use super::*;
 use crate::history::chain::Chain;
 use crate::history::command::Intent;
 use crate::history::entry::{Appendix, Body, Genesis, Verdict};
+use crate::history::fixture::{map, relays_prefixes};
 
 const NOW: u64 = 100;
 const SOON: u64 = 200;
@@ -53,8 +54,12 @@ impl History {
         self.ask(Edit::SetBranch { name, branch, now: NOW, releases: Vec::new() }, false)
     }
 
-    /// What becomes of the build `new`, if some changes are `lost` and return after others have been made.
-    fn after(self, lost: fn(&mut Self) -> &mut Self, others: fn(&mut Self) -> &mut Self) -> Fate {
+    /// The catalogue, if some changes are `lost` and return after others have been made.
+    fn merged(
+        self,
+        lost: fn(&mut Self) -> &mut Self,
+        others: fn(&mut Self) -> &mut Self,
+    ) -> Catalogue {
         let (mut loser, mut winner) = (self.clone(), self.clone());
         for (stamp, edit) in lost(&mut loser).0.orphans(self.0.head(), &others(&mut winner).0) {
             let (state, seen) = (winner.0.state(), stamp.seen.slot);
@@ -64,7 +69,12 @@ impl History {
             };
             winner.store(taken.map(Verdict::Reinstated), Appendix::default());
         }
-        let mut shown = winner.0.state().catalogue.as_ref().clone();
+        winner.0.state().catalogue.as_ref().clone()
+    }
+
+    /// What then becomes of the build `new`.
+    fn after(self, lost: fn(&mut Self) -> &mut Self, others: fn(&mut Self) -> &mut Self) -> Fate {
+        let mut shown = self.merged(lost, others);
         shown.hold_parts_to_their_builds();
         let [part, index] = titles("new").map(|it| match shown.titles.get(&it) {
             None => Fate::Absent,
@@ -177,6 +187,16 @@ fn a_branchs_earlier_visit_to_a_build_ends_no_embargo() {
         |it| it.set("live", "next", 0).set("live", "new", LATER),
     );
     assert_eq!(fate, Fate::OutAt(LATER));
+}
+
+#[test]
+fn a_lost_map_drops_and_narrows_relays_again_unless_a_later_one_is_set() {
+    let mut history = History::new();
+    history.ask(map(&[Some("a"), None, None]), false);
+    let lost: fn(&mut History) -> &mut History = |it| it.ask(map(&[None, Some("b")]), false);
+    assert_eq!(relays_prefixes(&history.clone().merged(lost, |it| it)), [Some("a"), Some("b")]);
+    let replaced = history.merged(lost, |it| it.ask(map(&[None; 3]), false));
+    assert_eq!(relays_prefixes(&replaced), [None; 3]);
 }
 
 /// A known issue.
