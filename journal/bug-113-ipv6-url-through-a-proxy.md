@@ -1,6 +1,6 @@
 # Bug 113: a URL with an IPv6 address can't be published through a proxy
 
-**Found by** the tester of the clients and connectors. **It is open.**
+**Found by** the tester of the clients and connectors. [Bug 1005](bug-1005-tunnel-to-an-ipv6-address.md) mends it.
 
 **How it showed.** `publish https://[2001:db8::99]:8443/dlc.bin` with `HTTPS_PROXY` set failed with "Invalid Server Name" until its timeout. Nothing was published. curl got through, and so did `publish` with no proxy.
 

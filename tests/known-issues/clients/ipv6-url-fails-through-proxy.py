@@ -15,5 +15,10 @@ for nth, hosts in enumerate([[V6], [V4, V6], [V6, V6, V4]]):
     done = proxy.publish("/to/".join(f"https://{host}" for host in hosts) + "/dlc.bin", f"dlc-{nth}", PROXY)
     if done.returncode != 0 or proxy.TUNNELS[: len(hosts)] != hosts or set(proxy.CALLERS) != {"127.0.0.1"}:
         lib.verdict(True, f"Exit {done.returncode} through {proxy.TUNNELS}: {done.stderr.splitlines()[-1:]}")
+done = proxy.publish(URL, "by-tls", "https://127.0.0.1:8443")
+if done.returncode != 0 or V6 not in proxy.TUNNELS:
+    lib.verdict(True, f"Exit {done.returncode} through an https:// proxy: {done.stderr.splitlines()[-1:]}")
 done = proxy.publish(URL, "never", "http://127.0.0.1:9")
-lib.verdict(done.returncode == 0 or "tunnel" not in done.stderr, f"With no proxy there: {done.stderr.splitlines()[-1:]}")
+lib.verdict(
+    done.returncode == 0 or "tunnel" not in done.stderr, f"With no proxy there: {done.stderr.splitlines()[-1:]}"
+)

@@ -57,7 +57,7 @@ def start():
     lib.sh(f"{new} -keyout ca.key -out ca.pem -subj /CN=ca")
     lib.sh(
         f"{new} -keyout s.key -out s.pem -subj /CN=s -CA ca.pem -CAkey ca.key -addext basicConstraints=CA:FALSE"
-        " -addext subjectAltName=IP:192.0.2.99,IP:2001:db8::99"
+        " -addext subjectAltName=IP:127.0.0.1,IP:192.0.2.99,IP:2001:db8::99"
     )
     origin, tls = Server(("::", 8443), Handler), ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
     tls.load_cert_chain("s.pem", "s.key")

@@ -8,6 +8,8 @@ use http::{HeaderMap, Uri, header};
 use reqwest::blocking::{ClientBuilder, Response};
 use reqwest::redirect::{Attempt, Policy};
 use reqwest::{Certificate, Url};
+use rustls::pki_types::CertificateDer;
+use rustls::pki_types::pem::PemObject;
 
 use super::Source;
 use super::tunnel::{Tunnel, proxy_for};
@@ -18,7 +20,8 @@ const MAX_REDIRECTS: usize = 10;
 
 pub struct Client {
     direct: reqwest::blocking::Client,
-    authorities: Option<Vec<Certificate>>,
+    /// With none, the system's are trusted.
+    authorities: Vec<CertificateDer<'static>>,
     has_hash: bool,
     /// That of the last response.
     tunnel: Option<Tunnel>,
@@ -39,31 +42,31 @@ impl From<Error> for Failure {
 impl Client {
     pub fn new(source: &Source) -> Result<Self> {
         check_proxies()?;
-        let read = |path: &std::path::PathBuf| {
+        let (mut authorities, has_hash) = (Vec::new(), source.expect_hash.is_some());
+        if let Some(path) = &source.ca_file {
             let pem = tidecast_trust::read_text(path)?;
-            let authorities = Certificate::from_pem_bundle(pem.as_bytes())
-                .with_context(|| format!("can't read {}", path.display()))?;
+            let read = CertificateDer::pem_slice_iter(pem.as_bytes()).collect::<Result<_, _>>();
+            authorities = read.with_context(|| format!("can't read {}", path.display()))?;
             ensure!(!authorities.is_empty(), "{} holds no PEM certificate", path.display());
-            Ok(authorities)
-        };
-        let (authorities, has_hash) =
-            (source.ca_file.as_ref().map(read).transpose()?, source.expect_hash.is_some());
+        }
         let until_a_tunnel = Policy::custom(|attempt: Attempt| match proxy_for(attempt.url()) {
             Some(_) => attempt.stop(),
             None => Policy::limited(MAX_REDIRECTS).redirect(attempt),
         });
-        let direct = builder(&authorities, has_hash).redirect(until_a_tunnel).build()?;
+        let direct = builder(&authorities, has_hash)?.redirect(until_a_tunnel).build()?;
         Ok(Self { direct, authorities, has_hash, tunnel: None })
     }
 
     /// A response's body can be read only until the next call.
     pub fn get(&mut self, mut url: Url, headers: HeaderMap) -> Result<Response, Failure> {
         for _ in 0..=MAX_REDIRECTS {
-            self.tunnel = proxy_for(&url).map(|proxy| Tunnel::open(&url, &proxy)).transpose()?;
+            self.tunnel = proxy_for(&url)
+                .map(|proxy| Tunnel::open(&url, &proxy, &self.authorities))
+                .transpose()?;
             let client = match &self.tunnel {
                 Some(tunnel) => {
                     let builder =
-                        builder(&self.authorities, self.has_hash).redirect(Policy::none());
+                        builder(&self.authorities, self.has_hash)?.redirect(Policy::none());
                     builder.unix_socket(tunnel.socket()).build().map_err(Error::from)?
                 }
                 None => self.direct.clone(),
@@ -93,13 +96,15 @@ impl Client {
     }
 }
 
-fn builder(authorities: &Option<Vec<Certificate>>, has_hash: bool) -> ClientBuilder {
+fn builder(authorities: &[CertificateDer], has_hash: bool) -> Result<ClientBuilder> {
     let builder = ClientBuilder::new()
         .user_agent(concat!("tidecast/", env!("CARGO_PKG_VERSION")))
         .https_only(!has_hash)
         .referer(false)
         .timeout(SILENCE);
-    authorities.clone().into_iter().fold(builder, ClientBuilder::tls_certs_only)
+    let own =
+        authorities.iter().map(|it| Certificate::from_der(it)).collect::<Result<Vec<_>, _>>()?;
+    Ok(if own.is_empty() { builder } else { builder.tls_certs_only(own) })
 }
 
 fn bad_redirect() -> Failure {

@@ -8,13 +8,17 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex, PoisonError};
 
-use anyhow::{Context, Error, Result, ensure};
+use anyhow::{Context, Error, Result};
 use http::Uri;
+use hyper_rustls::{HttpsConnector, HttpsConnectorBuilder};
 use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::client::legacy::connect::proxy::Tunnel as Connect;
 use hyper_util::client::proxy::matcher::{Intercept, Matcher};
 use hyper_util::rt::TokioIo;
 use reqwest::Url;
+use rustls::pki_types::CertificateDer;
+use rustls::{ClientConfig, RootCertStore};
+use rustls_platform_verifier::BuilderVerifierExt;
 use tempfile::TempDir;
 use tokio::net::UnixListener;
 use tokio::runtime::{Builder, Runtime};
@@ -34,18 +38,18 @@ pub fn proxy_for(url: &Url) -> Option<Intercept> {
 }
 
 impl Tunnel {
-    pub fn open(url: &Url, proxy: &Intercept) -> Result<Self> {
-        ensure!(
-            proxy.uri().scheme_str() != Some("https"),
-            "through an https:// proxy, a URL's host must be a name or an IPv4 address: \
-             use one of those, or download the file and publish that"
-        );
+    /// `authorities` vouch for an `https://` proxy, or else the system's do.
+    pub fn open(
+        url: &Url,
+        proxy: &Intercept,
+        authorities: &[CertificateDer<'static>],
+    ) -> Result<Self> {
         let runtime = Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
         // Only its owner can enter it, and so use the proxy's password.
         let folder =
             tempfile::Builder::new().permissions(PermissionsExt::from_mode(0o700)).tempdir()?;
         let tunnel = Self { runtime, folder, failure: Arc::default() };
-        let mut connect = Connect::new(proxy.uri().clone(), HttpConnector::new());
+        let mut connect = Connect::new(proxy.uri().clone(), to_proxy(proxy, authorities)?);
         if let Some(password) = proxy.basic_auth() {
             connect = connect.with_auth(password.clone());
         }
@@ -77,6 +81,24 @@ impl Tunnel {
     pub fn failure(&self) -> Option<Error> {
         self.failure.lock().unwrap_or_else(PoisonError::into_inner).take()
     }
+}
+
+fn to_proxy(
+    proxy: &Intercept,
+    authorities: &[CertificateDer<'static>],
+) -> Result<HttpsConnector<HttpConnector>> {
+    let provider = rustls::crypto::aws_lc_rs::default_provider().into();
+    let tls =
+        ClientConfig::builder_with_provider(provider).with_safe_default_protocol_versions()?;
+    let tls = if authorities.is_empty() && proxy.uri().scheme_str() == Some("https") {
+        tls.with_platform_verifier()?
+    } else {
+        let mut roots = RootCertStore::empty();
+        roots.add_parsable_certificates(authorities.iter().cloned());
+        tls.with_root_certificates(roots)
+    };
+    let builder = HttpsConnectorBuilder::new().with_tls_config(tls.with_no_client_auth());
+    Ok(builder.https_or_http().enable_http1().build())
 }
 
 fn origin(url: &Url) -> Option<Uri> {

@@ -2,8 +2,10 @@
 //!
 //! A decoder takes microseconds to reject an offset, so the first 16 bytes at each are looked at first.
 
+use std::array::from_fn;
 use std::collections::BTreeSet;
 use std::ops::Range;
+use std::sync::LazyLock;
 
 use miniz_oxide::inflate::TINFLStatus;
 use miniz_oxide::inflate::core::inflate_flags::TINFL_FLAG_USING_NON_WRAPPING_OUTPUT_BUF;
@@ -19,32 +21,55 @@ const STRETCH: usize = 32 << 10;
 /// So many of those may go to a decoder. Random bytes have about 25 that look right.
 const TRIES: usize = 256;
 
-const FIXED_CODES: u128 = 1;
-const OWN_CODES: u128 = 2;
+const FIXED_CODES: usize = 1;
+const OWN_CODES: usize = 2;
 
 /// The offsets, in order, at which `bytes` decode.
 pub fn starts(bytes: &[u8], offsets: Range<usize>) -> Vec<usize> {
-    let end = offsets.end;
+    let (end, tables) = (offsets.end, &*TABLES);
     let within = |first: usize| {
-        let bits = |at: usize| bytes[at..].first_chunk().map(|it| u128::from_le_bytes(*it));
-        let looks_right = |bits: u128| match bits >> 1 & 3 {
-            FIXED_CODES => starts_as_text(bits >> 3),
-            OWN_CODES => has_whole_code(bits >> 3),
-            _ => false,
-        };
-        let likely =
-            (first..end.min(first + STRETCH)).filter(|at| bits(*at).is_some_and(looks_right));
-        Vec::from_iter(likely.take(TRIES).filter(|at| decodes(&bytes[*at..])))
+        let heads = bytes[first..].array_windows().take(STRETCH.min(end - first));
+        let likely = (first..).zip(heads).filter(|(_, head)| tables.looks_right(head));
+        Vec::from_iter(likely.map(|it| it.0).take(TRIES).filter(|at| decodes(&bytes[*at..])))
     };
     offsets.into_par_iter().step_by(STRETCH).flat_map_iter(within).collect()
 }
 
-/// Whether the code for a block's code lengths uses every pattern of bits once (section 3.2.7).
-fn has_whole_code(header: u128) -> bool {
-    let (literals, distances, count) = (header & 31, header >> 5 & 31, 4 + (header >> 10 & 15));
-    let lengths = (header >> 14) as u64 & ((1 << (3 * count)) - 1);
-    let share = |nth: u64| 128 >> (lengths >> (3 * nth) & 7) & 127;
-    literals < 30 && distances < 30 && (0..19).map(share).sum::<u32>() == 128
+/// What spares nearly every offset a branch that can't be predicted.
+struct Tables {
+    /// By a block's first 13 bits: whether it may have codes of its own, and whether it starts with a letter in the fixed ones.
+    kinds: [(bool, bool); 1 << 13],
+    /// By four lengths of three bits: how many of 128 patterns their codes take.
+    shares: [u16; 1 << 12],
+}
+
+static TABLES: LazyLock<Tables> = LazyLock::new(|| Tables {
+    kinds: from_fn(|bits| {
+        let (kind, literals, distances) = (bits >> 1 & 3, bits >> 3 & 31, bits >> 8 & 31);
+        (
+            kind == OWN_CODES && literals < 30 && distances < 30,
+            kind == FIXED_CODES && is_letter((bits >> 3) as u8),
+        )
+    }),
+    shares: from_fn(|lengths| (0..4).map(|nth| 128 >> (lengths >> (3 * nth) & 7) & 127).sum()),
+});
+
+impl Tables {
+    /// A block's own code for its code lengths must use every pattern of bits once (section 3.2.7).
+    #[inline(always)]
+    fn looks_right(&self, head: &[u8; 16]) -> bool {
+        let bits = u128::from_le_bytes(*head);
+        let (has_own_codes, has_a_letter) = self.kinds[bits as usize & 0x1fff];
+        let count = 4 + (bits as u32 >> 13 & 15);
+        let lengths = (bits >> 17) as u64 & !(u64::MAX << (3 * count));
+        let share = |nth: u32| self.shares[(lengths >> (12 * nth)) as usize & 0xfff];
+        let is_whole = share(0) + share(1) + share(2) + share(3) + share(4) == 128;
+        has_own_codes & is_whole || has_a_letter && starts_as_text(bits >> 3)
+    }
+}
+
+fn is_letter(code: u8) -> bool {
+    matches!(code.reverse_bits().checked_sub(0x30), Some(b'\t' | b'\n' | b'\r' | b' '..=b'~'))
 }
 
 /// Whether the first symbols of a block with the fixed codes are text and short repeats of it (section 3.2.6).
@@ -52,11 +77,9 @@ fn has_whole_code(header: u128) -> bool {
 fn starts_as_text(mut bits: u128) -> bool {
     let (mut left, mut written) = (125, 0);
     while left >= 32 {
-        let code = (bits as u8).reverse_bits();
-        let used = match code.checked_sub(0x30) {
-            Some(b'\t' | b'\n' | b'\r' | b' '..=b'~') => 8,
-            None if code >> 1 != 0 => {
-                let length = u32::from(code >> 1);
+        let used = match u32::from((bits as u8).reverse_bits() >> 1) {
+            _ if is_letter(bits as u8) => 8,
+            length @ 1..24 => {
                 let before = 7 + (length.saturating_sub(5) / 4);
                 let distance = u32::from(((bits >> before) as u8).reverse_bits() >> 3);
                 if distance >= written {
@@ -79,7 +102,7 @@ fn decodes(stream: &[u8]) -> bool {
     let is_flat = || BTreeSet::from(plain).len() < LEAST_VARIETY;
     matches!(status, TINFLStatus::Done | TINFLStatus::HasMoreOutput)
         && length == LEAST_BYTES
-        && (u128::from(stream[0]) >> 1 & 3 == OWN_CODES || !is_flat())
+        && (usize::from(stream[0]) >> 1 & 3 == OWN_CODES || !is_flat())
 }
 
 #[cfg(test)]
@@ -100,7 +123,7 @@ mod tests {
         let numbers = String::from_iter((0..9999).map(|it| it.to_string()));
         for (text, level) in [line, &numbers].into_iter().flat_map(|it| [(it, 1), (it, 9)]) {
             let stream = compress_to_vec(text.as_bytes(), level);
-            kinds.insert(u128::from(stream[0]) >> 1 & 3);
+            kinds.insert(usize::from(stream[0]) >> 1 & 3);
             expected.push(pack.len());
             pack.extend(stream);
         }

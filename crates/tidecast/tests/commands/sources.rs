@@ -317,24 +317,6 @@ fn a_proxy_that_cannot_be_read_is_not_gone_round() {
 }
 
 #[test]
-fn an_ipv6_address_behind_a_proxy_is_refused_at_once_with_advice() {
-    let (work, _up) = Workdir::with_fleet();
-    let proxy = TcpListener::bind("127.0.0.1:0").unwrap();
-    let mut publish = work.command("publish --fleet fleet https://[::1]:1/a --name a --timeout 0s");
-    publish.env("HTTPS_PROXY", format!("http://{}", proxy.local_addr().unwrap()));
-    let mut publish = work.spawn(publish.env_remove("NO_PROXY").env_remove("no_proxy"));
-    thread::spawn(move || {
-        for mut socket in proxy.incoming().flatten() {
-            BufReader::new(&socket).lines().map_while(Result::ok).find(String::is_empty);
-            _ = socket.write_all(b"HTTP/1.1 200 OK\r\n\r\n");
-        }
-    });
-    let (status, printed) = (publish.end(), publish.printed());
-    assert!(!status.success() && printed.contains("download the file and"), "{printed}");
-    assert!(!printed.contains("Trying again"), "{printed}");
-}
-
-#[test]
 fn no_password_or_query_is_printed_however_badly_a_url_is_typed() {
     let (work, _up) = Workdir::with_fleet();
     let server = Server::start(&work);

@@ -1,0 +1,17 @@
+# Bug 1003: `publish` missed keys in 7z archives and in deflate streams with no header
+
+**Found by** a reading of the manual's limits.
+
+**How it showed.** A build with a private key in either form was published.
+
+**Cause.** The search had no reader for 7z, and opened a stream only at a magic number.
+
+**Fix.** It opens 7z at any offset with `sevenz-rust2`. It also looks at each offset that no other decoder has read for the start of a deflate block: one whose own code is complete, or one that starts as text in the fixed code. An archive that can't be opened is still published, since games ship encrypted ones.
+
+**Cost.** On one core of a busy machine, a development build took 2.6 s of user time for 256 MiB of random bytes. The old one took 0.8 s for 1 GiB, so this is about 13 times as much. The new part runs on all cores. A first version with no tables took nearly twice as long.
+
+**Still open.** Other forms without a header can't all be tried. Oodle is secret, and bare LZMA needs settings that the stream lacks, so to the search they are like encryption. Refusing all data that looks random would refuse nearly every game.
+
+A lone key from before 0.5 has the same bytes as one that OpenSSL makes. Only a list of public keys could tell them apart, and the fleet's own folder already uses the only such list. Refusing every unknown Ed25519 key would refuse games that ship their own.
+
+**Tests.** `a_key_is_found_in_compressed_data_that_has_no_header`, whose earlier form failed in CI as expected, and `a_key_is_found_in_a_7z_archive_and_a_damaged_one_is_published`, which was not run on the old code.
