@@ -9,5 +9,30 @@
 | `tunnel-silences-slow-home.py` was deleted | At 64 kbit/s it passed once, on busy cores, with silences of up to 9.8 s. That is too near its limit of 10 s for CI, so it was not put back |
 | The lab's two runs of repeaters had become one | They are back as `neither_kind_of_repeater_leaves_its_homes_much_to_take_by_unicast`, which passed 5 runs of 5 |
 | The test of a cache's late answer raises nginx's timeout for handshakes | A second reader finds it as strict. The shipped timeout only refuses the request, so there would be no late answer to test. The other two tests of caches keep it |
-| Two tests once failed under load: `a_relay_serves_as_it_fills_and_takes_each_block_once` and `a_name_is_served_though_the_token_of_another_with_its_bytes_expires` | Four copies at once passed on four cores. Six copies on two busy cores gave no result within 120 s. Their causes are still not shown |
-| `relays_serve_homes_without_multicast_through_their_faults` needs four cores | It was not looked into |
+| Two tests once failed under load: `a_relay_serves_as_it_fills_and_takes_each_block_once` and `a_name_is_served_though_the_token_of_another_with_its_bytes_expires` | Both were [reproduced later](bug-1099-tests-of-relays-and-gateways-on-starved-cores.md) |
+| `relays_serve_homes_without_multicast_through_their_faults` needs four cores | Homes leave a late relay, which is [a known issue with a test](bug-1099-tests-of-relays-and-gateways-on-starved-cores.md) |
+
+## Every lead of the testers of relays, connectors and access
+
+| Lead | Outcome |
+|---|---|
+| A gateway that wakes with no network serves with no end | Reproduced, as [bug 872](bug-872-woken-gateway-serves-a-withdrawn-title.md) |
+| A restarted relay deletes the title that it needed last | Reproduced, as [bug 877](bug-877-relay-deletes-its-most-needed-title.md) |
+| A gateway never finishes checking a large title | Reproduced, as [bug 881](bug-881-gateway-never-finishes-a-check.md) |
+| A relay's disk has no room for rows | Reproduced, as [bug 890](bug-890-relay-counts-its-blocks-twice.md) |
+| A `HEAD` earns the grace, responses through memory are silent, and a build's name gets 200 | Reproduced, as bugs [870](bug-870-grace-for-downloads-that-never-began.md), [874](bug-874-each-miss-had-its-own-download.md) and [876](bug-876-gateway-serves-a-builds-index.md) |
+| One client's token cuts another's response | Reproduced, as [bug 871](bug-871-gateway-lends-tokens.md) |
+| Two clients that alternate tokens pass the limit on renewals | Ruled out by reading. Since that fix, no client's token is shown on another's connection |
+| Reads through memory use up a console's two copies | Reproduced, as [bug 891](bug-891-title-in-memory-stalls.md) |
+| Two names of the same bytes have different layouts | Found by reading, as [bug 895](bug-895-memory-takes-another-names-blocks.md) |
+| A store with no free inodes gives 500 | Reproduced, as [bug 875](bug-875-bad-disk-stops-a-gateway.md) |
+| Copies of old packets hold a download still | Reproduced, as [bug 878](bug-878-copies-hold-a-download-still.md) |
+| A returned edge sends a lost title's channels | Reproduced, as part of [bug 600](bug-600-lost-title-served-for-the-next.md) |
+| A refused renewal gives a patch up | Reproduced, as part of [bug 670](bug-670-each-part-started-with-one-token.md) |
+| Lockout at relays and caches, and relays' tickets, were only read | The audit's `relay-drill` goes on showing tickets to a real relay after each kind of ban, in CI. It plays the cache itself, so no ban is run through nginx there |
+| Preloads at relays were only read | `a_relay_holds_all_of_a_preload_but_its_keys` runs one on real processes |
+| Key passes were only read, and no title was put off during an election | `ban-stops-a-console-that-has-only-a-key-pass.py` tries six kinds of ban in CI. It also passed once with `FAULT=election` |
+| IPv6 tunnels were not tried | `ban-stops-a-console-behind-a-repeater.py` tries the same bans in CI. It also passed once with `FAMILY=6` |
+| Zero checksums and a real NAT were not tried | The first is [bug 880](bug-880-ipv6-data-with-no-checksum.md). The tests of repeaters put their homes behind the kernel's NAT |
+| Key slots were only read | `a_revoked_member_that_the_sweep_passes_over_gets_no_key_in_its_slot_and_is_soon_told` covers a ban, on a simulated clock. No real run has the 2,000 members that slots need |
+| Publishers' passes were only read | A revoked studio went on downloading, which was reproduced and mended |

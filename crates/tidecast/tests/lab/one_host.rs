@@ -135,3 +135,37 @@ fn relays_serve_homes_without_multicast_through_their_faults() {
     assert!(lab.figure("relays.fill_multicast_bytes") > 3.0 * f64::from(8 << 20));
     assert!(lab.figure("relays.cpu_s") > 0.0);
 }
+
+/// Homes with no multicast, below a link of this rate.
+fn behind_a_node(size: &str, rate: &str) -> String {
+    let homes = small_scenario(3, size, "90s").replace("under = \"backbone\"", "under = 'node'");
+    format!(
+        "{homes}multicast = false\n[[link]]\nname = 'node'\nparent = 'backbone'\nrate = '{rate}'\n"
+    )
+}
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "the copies took")]
+fn a_repeaters_copies_keep_to_the_maps_rate_of_a_link_below_it() {
+    let repeater = "[[repeater]]\nunder = 'backbone'\nrate = '400Mbit'\n";
+    // The link can carry ten times what the map allows.
+    let room = events(&["at = '0s'; do = 'rate'; link = 'node'; factor = 10.0"]);
+    let lab = Lab::on_cores(2, &[&behind_a_node("8MiB", "15Mbit"), repeater, &room].concat());
+    lab.play();
+    let peak_bps = lab.figure("links.node.peak_bps");
+    assert!(peak_bps < 1.2 * 15e6, "the copies took {peak_bps} bit/s");
+}
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "the homes took")]
+fn homes_stay_off_the_backbone_while_their_relay_runs_late() {
+    let relay = "[[relay]]\nunder = 'node'\nrate = '120Mbit'\nhead_start = '60s'\n";
+    let pause = |at| events(&[&format!("at = '{at}ms'; do = 'pause'; relay = 0; for = '200ms'")]);
+    let pauses = String::from_iter((2000..16_000).step_by(250).map(pause));
+    let lab = Lab::on_cores(2, &[&behind_a_node("16MiB", "150Mbit"), relay, &pauses].concat());
+    lab.play();
+    let share = lab.figure("edge_unicast_share");
+    assert!(share < 0.1, "the homes took {share} of their bytes from the edges");
+}
