@@ -34,5 +34,5 @@
 | Key passes were only read, and no title was put off during an election | `ban-stops-a-console-that-has-only-a-key-pass.py` tries six kinds of ban in CI. It also passed once with `FAULT=election` |
 | IPv6 tunnels were not tried | `ban-stops-a-console-behind-a-repeater.py` tries the same bans in CI. It also passed once with `FAMILY=6` |
 | Zero checksums and a real NAT were not tried | The first is [bug 880](bug-880-ipv6-data-with-no-checksum.md). The tests of repeaters put their homes behind the kernel's NAT |
-| Key slots were only read | `a_revoked_member_that_the_sweep_passes_over_gets_no_key_in_its_slot_and_is_soon_told` covers a ban, on a simulated clock. No real run has the 2,000 members that slots need |
-| Publishers' passes were only read | A revoked studio went on downloading, which was reproduced and mended |
+| Key slots were only read | `a_revoked_member_that_the_sweep_passes_over_gets_no_key_in_its_slot_and_is_soon_told` covers a ban, on a simulated clock. It was not tried on real processes |
+| Publishers' passes were only read | A revoked studio went on downloading, as [bug 835](bug-835-revoked-studio-downloads.md) |
