@@ -8,6 +8,8 @@
 
 **Fix.** Every sync of a folder checks that the path, as given and with its links followed, still leads to the open folder. Each step of an update ends with a sync, and so does the whole, so no caller can miss that. An install, and every call of the C library, makes its path absolute at once.
 
+The new test then showed that a backup which is put back under a later build's record was taken for that build, so its changed files were kept as the player's. A label that names another build now makes the update look at what the folder is.
+
 **Cost.** Two more calls for each sync. A folder that is moved during its update is left as after a crash, where it used to be finished under the wrong name. If it is then far from its record, the next update keeps the old build's changed files as the player's.
 
 **Test.** `a_folder_that_is_swapped_at_any_step_is_not_called_updated_and_both_can_be_updated_later`. The tester's two scripts failed before the fix and pass with it. The relative path has no test of its own in the project.

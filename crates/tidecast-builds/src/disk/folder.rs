@@ -348,7 +348,7 @@ impl Disk for Folder {
     }
 
     fn set_label(&mut self, label: &[u8]) {
-        records::set_label(&self.path, label);
+        self.open_file("", false).iter().for_each(|folder| records::set_label(folder, label));
     }
 
     fn traces(&mut self) -> Traces {

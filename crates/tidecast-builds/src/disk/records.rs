@@ -5,7 +5,7 @@ use std::io::{self, ErrorKind, Write};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
-use rustix::fs::{XattrFlags, getxattr, setxattr};
+use rustix::fs::{XattrFlags, fgetxattr, fsetxattr};
 
 use super::operations::Traces;
 
@@ -30,9 +30,9 @@ pub fn replace(path: &Path, bytes: &[u8]) -> io::Result<()> {
     File::open(path.parent().unwrap_or(path))?.sync_all()
 }
 
-pub fn set_label(folder: &Path, new: &[u8]) {
+pub fn set_label(folder: &File, new: &[u8]) {
     if label(folder) != new {
-        let _some_disks_have_none = setxattr(folder, LABEL, new, XattrFlags::empty());
+        let _some_disks_have_none = fsetxattr(folder, LABEL, new, XattrFlags::empty());
     }
 }
 
@@ -46,12 +46,13 @@ pub fn traces(folder: &Path) -> Traces {
     // Those whose own folder has gone are the likeliest.
     records.sort_by_cached_key(|path| (path.with_extension("").exists(), path.clone()));
     let records = records.into_iter().take(MAX_NEIGHBOURS).filter_map(|path| fs::read(path).ok());
-    Traces { label: label(folder), records: Box::new(records) }
+    let label = File::open(folder).map(|it| label(&it)).unwrap_or_default();
+    Traces { label, records: Box::new(records) }
 }
 
-fn label(folder: &Path) -> Vec<u8> {
+fn label(folder: &File) -> Vec<u8> {
     let mut label = vec![0; MAX_LABEL_BYTES];
-    let length = getxattr(folder, LABEL, &mut label[..]).unwrap_or(0);
+    let length = fgetxattr(folder, LABEL, &mut label[..]).unwrap_or(0);
     label.truncate(length);
     label
 }

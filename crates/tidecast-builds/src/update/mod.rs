@@ -402,7 +402,11 @@ impl<'a> Update<'a> {
 
     /// Whether the folder has files, and no record of the build that they are.
     fn is_unknown(&mut self) -> Result<bool> {
-        Ok(self.has_anything()? && !recognise::is_there(&mut self.site.disk, &self.journal.base))
+        // A backup that is put back brings its own label, and finds a later build's record.
+        let labelled = decode_label(&self.site.disk.traces().label);
+        let is_other = labelled.is_some_and(|(id, ..)| id != self.journal.base.id());
+        Ok(self.has_anything()?
+            && (is_other || !recognise::is_there(&mut self.site.disk, &self.journal.base)))
     }
 
     /// Guesses which build a folder is, if it is more like one than like `best`. A guess only says which
@@ -415,8 +419,7 @@ impl<'a> Update<'a> {
                 self.journal.learn_patches(record.patches);
             }
         }
-        let labelled = minicbor::decode::<(BuildId, Part, Names)>(&label).ok();
-        let labelled = labelled.filter(|(id, full, _)| *id != best.id() && full.check().is_ok());
+        let labelled = decode_label(&label).filter(|(id, ..)| *id != best.id());
         let earlier = self.index.earlier.iter().map(|(id, full)| {
             (*id, full.clone(), Names { build: Some(full.owner.clone()), ..Names::default() })
         });
@@ -499,6 +502,10 @@ impl<'a> Update<'a> {
         };
         if is_futile && disk.stat(JOURNAL)?.is_none() { self.work.remove(disk) } else { Ok(()) }
     }
+}
+
+fn decode_label(label: &[u8]) -> Option<(BuildId, Part, Names)> {
+    minicbor::decode(label).ok().filter(|(_, full, _): &(_, Part, _)| full.check().is_ok())
 }
 
 /// Whether the fleet won't give this console one title, though it may give it others.
