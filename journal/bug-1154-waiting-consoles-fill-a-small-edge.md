@@ -8,4 +8,4 @@
 
 **Fix.** It rounds down. An edge with one place now tells a waiting console when to return, and hangs up.
 
-**Test.** `consoles_that_wait_leave_a_place_at_the_smallest_edge`.
+**Test.** `consoles_that_wait_leave_a_place_at_the_smallest_edge`. `shard_with_grace` had one place, in which one of its tests waits, and now has two.

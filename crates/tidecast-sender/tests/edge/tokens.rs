@@ -249,7 +249,7 @@ fn an_expired_token_needs_the_proof_for_its_own_console_and_title() {
 /// No console has come yet. The token `0` expires at second 100, under a key with a grace of 50.
 fn shard_with_grace() -> TestShard {
     let key = TokenKey { grace: Some(50), ..PublicKey::EdDSA(vec![1; 32]).into() };
-    let mut shard = TestShard::new(room_for(1));
+    let mut shard = TestShard::new(room_for(2));
     shard.transcript.tokens.insert("0", Claims { key: key.id(), expires: 100, ..claims() });
     shard.edge.catalogue.token_keys = Some(TokenKeys::from([(key.id(), key)]).into());
     shard
