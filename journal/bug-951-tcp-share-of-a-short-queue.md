@@ -23,3 +23,11 @@ These are not mended. With six runs at once on three or four cores, `shaped_line
 - The first climb measures 20.6, again and again to three figures, and the console believes in another download. That is what it would get if the line also carried 6.3 Mbit/s that it does not count. What that is was not found.
 
 Two fixes were tried and dropped. Starting the backlog anew when its queue falls broke three simulated tests, and still measured 27.8 once. Cutting again after a mild overflow passed those tests, but 6 of 84 runs failed under a heavier load, so it showed no gain.
+
+A later look showed it in the simulation, as `a_late_edge_does_not_make_a_console_misjudge_its_line`, which is expected to fail. The edge stalls every 80 ms as the download begins. With stalls of 20 and 30 ms, five and three seeds of 16 carried over 1.25 copies, and none did with 15 ms or less. The traces show three ways.
+
+- The line's token bucket fills during a stall, and the samples leave out the stall's time. So a line of 24 Mbit/s measures 28 to 34.
+- A search then takes the speed of the bucket's burst for the line's, and shares a line of 100 Mbit/s that is not there.
+- A queue that empties during a stall passes for a fast leave.
+
+No third fix was tried. It would have to keep every reading away from a stall, in each state of rate control.

@@ -41,6 +41,10 @@ A second reader then checked the later changes, and what became of those six.
 
 `ban-stops-a-console-that-has-only-a-key-pass.py` took every answer to a pass for a key. Since a banned holder is now answered with a refusal, it leaves out the answers on which a console ends as banned. Nobody else has checked that change.
 
+The simulation's first key epoch was fixed at one time. The trial `phases` now draws it, for 120 seeds and for the 16 of `faults` that once broke a promise. All pass.
+
+Promise 1 says that no other program has *changed* a file since it was read back, where 0.5 said *opened*. That is no weaker. In 0.5 the reading could be hours before the end, and that nobody had opened the file was only the way to know that nobody had changed it. The reading is now at the end.
+
 ## From fb2e2173 to da23396a
 
 A reader who wrote none of it went through every changed test again. It found that the change above had dropped the last second's keys too. The script now tells keys from refusals by their length, which the reader found sound.
