@@ -10,7 +10,7 @@ use tidecast_wire::ids::EdgeId;
 use crate::fleet_option::is_made;
 use crate::host::Host;
 use crate::init::Ports;
-use crate::{FleetOption, certificates, say};
+use crate::{FleetOption, certificates, note, say};
 
 #[derive(Args)]
 pub struct NewHost {
@@ -270,7 +270,13 @@ fn number_for(spec: &EdgeSpec, fleet: &FleetDir, members: &Members) -> EdgeId {
 }
 
 fn remove(fleet: &mut FleetDir, client: &Client, id: EdgeId) -> Result<()> {
-    client.remove_edge(id)?;
+    let removal = client.remove_edge(id);
+    if removal.as_ref().is_err_and(|error| error.is_unconfirmed()) {
+        note!(
+            "Warning: edge {id} votes until its removal is confirmed. If it runs, keep it running."
+        );
+    }
+    removal?;
     fleet.remove_edge(id)?;
     Ok(say!("Removed edge {id}. Stop it if it still runs.")?)
 }

@@ -152,8 +152,11 @@ fn objection(status: &Status, edge: EdgeId, step: Step) -> Option<String> {
         Step::Stop => majority(set.len()),
         Step::Remove => majority(set.iter().filter(|voter| !is_going(voter)).count()),
     };
+    // No vote moves while the archive is down, so a removal is then no more than a stop.
+    let is_frozen = step == Step::Remove && status.archive_fault.is_some();
     for set in BTreeSet::from_iter(views.flat_map(|view| &view.voter_sets).chain([&last_set])) {
-        let (staying, needed) = (Vec::from_iter(set.iter().filter(stays)), needed_of(set));
+        let staying = Vec::from_iter(set.iter().filter(stays));
+        let needed = if is_frozen { majority(set.len()) } else { needed_of(set) };
         if staying.len() < needed {
             let describe = |voter: &EdgeId| match leaving.contains(voter) {
                 true => format!("; edge {voter} is being removed"),
@@ -161,8 +164,9 @@ fn objection(status: &Status, edge: EdgeId, step: Step) -> Option<String> {
             };
             let absent = set.union(&leaving).filter(|voter| **voter != edge && !stays(voter));
             let (absent, left) = (String::from_iter(absent.map(describe)), staying.len());
+            let until = if is_frozen { " until the archive is back" } else { "" };
             return Some(format!(
-                "a majority takes {needed} edges, and {left} would be left{absent}"
+                "a majority takes {needed} edges{until}, and {left} would be left{absent}"
             ));
         }
         // An edge serves only while it is in touch with a majority itself.
@@ -234,6 +238,19 @@ mod tests {
         let cause = objection(&status, EdgeId(1), Step::Stop).unwrap();
         assert!(cause.ends_with("edge 2 is being removed"), "{cause}");
         assert_eq!(objection(&status, EdgeId(2), Step::Stop), None);
+    }
+
+    #[test]
+    fn a_removal_counts_as_a_stop_while_the_archive_is_down() {
+        let is_refused = |edges, fault: Option<&str>| {
+            let status = status::tests::serving(edges, |_, it| {
+                it.fleet.archive_fault = fault.map(Into::into)
+            });
+            objection(&status, EdgeId(1), Step::Remove).is_some()
+        };
+        assert!(
+            is_refused(2, Some("down")) && !is_refused(2, None) && !is_refused(3, Some("down"))
+        );
     }
 
     #[test]

@@ -190,10 +190,10 @@ impl Status {
             Health::Filling => Some(format!("edge {} to fetch its titles", edge.id)),
             _ => None,
         });
-        let needed =
-            majority(self.voters.iter().filter(|voter| self.keeps_titles(**voter)).count());
+        let members = self.members();
+        let needed = majority(members.iter().filter(|edge| self.keeps_titles(**edge)).count());
         let titles = self.titles.iter().filter(|title| !title.withdrawn).filter_map(|title| {
-            let copies = title.sound_on().filter(|edge| self.voters.contains(edge)).count();
+            let copies = title.sound_on().filter(|edge| members.contains(edge)).count();
             let name = title.name.as_str();
             match title.lost {
                 true => Some(format!("{name:?} to be published again, as no edge has a good copy")),
@@ -208,6 +208,17 @@ impl Status {
         let edges = self.split().into_iter().chain(key).chain(edges);
         let spare = self.lack_of_spare().filter(|_| edges.clone().next().is_none());
         edges.chain(spare).chain(titles).collect()
+    }
+
+    /// The voters, and the other edges that have joined. One that is down may have lost its vote.
+    fn members(&self) -> BTreeSet<EdgeId> {
+        let settled = self.best_view().into_iter().flat_map(|view| &view.sites);
+        settled.map(|(edge, _)| edge).chain(&self.voters).copied().collect()
+    }
+
+    fn best_view(&self) -> Option<&FleetStatus> {
+        let views = self.edges.iter().filter_map(|edge| Some(&edge.report.as_ref()?.fleet));
+        views.max_by_key(|view| authority(view))
     }
 
     /// Which edges are in which fleet, if they are not all in one.
@@ -232,8 +243,11 @@ impl Status {
             let reach = |one| rest().filter(|other| self.are_in_touch(one, *other)).count();
             rest().any(|one| reach(one) >= majority(self.voters.len()))
         };
-        let absent = self.voters.iter().filter(|&&id| !self.is_dependable(id));
-        let causes = Vec::from_iter(absent.map(|&id| self.describe(id)).chain(self.cut_path()));
+        let absent = self.members().into_iter().filter(|id| match self.voters.contains(id) {
+            true => !self.is_dependable(*id),
+            false => self.report(*id).is_none(),
+        });
+        let causes = Vec::from_iter(absent.map(|id| self.describe(id)).chain(self.cut_path()));
         (!causes.is_empty() && (up().next().is_none() || !up().all(can_stop)))
             .then(|| format!("an edge to spare, so stop no other: {}", causes.join("; ")))
     }
@@ -258,8 +272,11 @@ impl Status {
                 report.fleet.edge
             )
         });
-        let views = self.edges.iter().filter_map(|edge| Some(&edge.report.as_ref()?.fleet));
-        let best = views.max_by_key(|view| authority(view));
+        let best = self.best_view();
+        let leaving = best.into_iter().flat_map(|view| &view.leaving);
+        let leaving = leaving.filter(|id| self.report(**id).is_some()).map(|id| {
+            format!("edge {id} is being removed and still votes, so keep it running for now")
+        });
         let strays = best
             .into_iter()
             .flat_map(|view| &view.joining)
@@ -282,6 +299,7 @@ impl Status {
             .chain(sites.map(vital_site_warning))
             .chain(unlisted)
             .chain(strays)
+            .chain(leaving)
             .chain(self.cut_path())
             .chain(without)
             .collect()
@@ -503,6 +521,15 @@ pub(super) mod tests {
         let lack = with_a_cut(3).lack_of_spare().unwrap();
         assert!(lack.ends_with("edges 1 and 2 both serve, but can't reach each other"), "{lack}");
         assert!(!with_a_cut(3).ready && with_a_cut(4).ready && serving(2, |_, _| {}).ready);
+    }
+
+    #[test]
+    fn an_edge_that_is_down_counts_though_it_has_lost_its_vote() {
+        let is_ready = |running| {
+            let sites = Vec::from_iter((0..=running).map(|id| (EdgeId(id), None)));
+            serving(running, |_, report| report.fleet.sites.clone_from(&sites)).ready
+        };
+        assert_eq!([1, 2, 3].map(is_ready), [false, false, true]);
     }
 
     #[test]
