@@ -16,7 +16,7 @@ use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 use tidecast_trust::ArchiveKey;
 
-use crate::archive::following::Relocation;
+use crate::archive::Relocation;
 use crate::error::Error;
 use crate::history::chain::{Chain, page};
 use crate::history::edit::Edit;

@@ -17,7 +17,7 @@ use tokio::sync::watch;
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 
-use crate::archive::following::Relocation;
+use crate::archive::Relocation;
 use crate::error::{Error, Rejection};
 use crate::history::command::Command;
 use crate::history::edit::Edit;

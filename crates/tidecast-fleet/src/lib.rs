@@ -22,8 +22,8 @@ mod tests;
 mod transport;
 mod wall_clock;
 
-pub use archive::following::{Following, Relocation};
-pub use archive::{Archive, ArchiveError, Move};
+pub use archive::following::Following;
+pub use archive::{Archive, ArchiveError, Move, Relocation};
 pub use codec::Malformed;
 pub use copy::{COPY_FILE, LocalCopy};
 pub use error::{Error, Rejection};

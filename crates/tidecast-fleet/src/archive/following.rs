@@ -5,7 +5,6 @@
 
 use std::sync::{Arc, Mutex};
 
-use serde::{Deserialize, Serialize};
 use tidecast_archive::Store;
 
 use super::{Archive, ArchiveError, ArchiveReply, ArchiveRequest};
@@ -15,15 +14,6 @@ type Open = dyn Fn(&[String]) -> Option<Arc<dyn Store>> + Send + Sync;
 
 /// The marks that a request has followed, each with the archive that it names.
 type Trail = Vec<(String, Archive)>;
-
-/// What an edge was told of a move.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Relocation {
-    /// The place that its config named then. A config that names another is the later word.
-    pub from: String,
-    /// The new place, as a mark in the old one would name it.
-    pub to: String,
-}
 
 /// The archive that an edge's config names, and its successors.
 pub struct Following {

@@ -57,6 +57,15 @@ pub struct Move {
     pub id: Option<ArchiveId>,
 }
 
+/// What an edge was told of a move.
+#[derive(Clone, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+pub struct Relocation {
+    /// The place that its config named then. A config that names another is the later word.
+    pub from: String,
+    /// The new place, as a mark in the old one would name it.
+    pub to: String,
+}
+
 /// Why an archive can't be used.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum ArchiveError {
@@ -96,7 +105,7 @@ impl From<tidecast_archive::Error> for ArchiveError {
 #[derive(Clone, Debug)]
 pub struct ArchiveRequest {
     pub(crate) archive: ArchiveId,
-    pub(crate) relocation: Option<following::Relocation>,
+    pub(crate) relocation: Option<Relocation>,
     pub(crate) job: Job,
     /// Whether the last answer, a moment ago, showed all that a write would check first.
     pub(crate) is_checked: bool,

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use tidecast_wire::ids::EdgeId;
 use tidecast_wire::time::FleetTime;
 
-use crate::archive::following::Relocation;
+use crate::archive::Relocation;
 use crate::history::command::Command;
 use crate::history::entry::{ArchiveId, Place, Stamp};
 

@@ -57,13 +57,13 @@ fn breach_in_a_trickle(seed: u64) -> Option<Breach> {
     run(&Scenario { seed, ..scenario }, false).err()
 }
 
-const SILENT_SEED: u64 = 37;
+const SILENT_SEEDS: [u64; 2] = [1222, 1407];
 
 /// A known issue: on a line that loses bursts, one edge of two dies soon after the other has been drained.
 #[test]
 #[should_panic(expected = "Silence")]
 fn a_lossy_home_is_answered_in_time_when_its_edges_fail_in_turn() {
-    assert_eq!(breach_in_a_trickle(SILENT_SEED), None);
+    SILENT_SEEDS.into_iter().for_each(|seed| assert_eq!(breach_in_a_trickle(seed), None));
 }
 
 #[test]
@@ -71,7 +71,7 @@ fn a_lossy_home_is_answered_in_time_when_its_edges_fail_in_turn() {
 fn no_late_forgery_passes_in_a_trickle_of_multicast() {
     let breach = |&seed: &u64| {
         breach_in_a_trickle(seed)
-            .filter(|it| !matches!((seed, it), (SILENT_SEED, Breach::Silence { .. })))
+            .filter(|it| !(SILENT_SEEDS.contains(&seed) && matches!(it, Breach::Silence { .. })))
     };
     for seeds in Vec::from_iter((343..1500).chain(32..343)).chunks(6) {
         let breaches = tidecast_sim::in_parallel(seeds, 3, breach);

@@ -1,7 +1,7 @@
 //! The copies that this edge keeps of the others' totals.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use quinn::{RecvStream, SendStream};
@@ -22,10 +22,12 @@ pub(super) struct Kept(Mutex<BTreeMap<EdgeId, Totals>>);
 
 impl Server {
     /// An edge that is down or has left gives no new copies, so its last must outlast the others' restarts and disks.
-    pub(super) async fn keep_copies_of_absent(self: Arc<Self>, data_dir: PathBuf) {
+    pub(super) async fn keep_copies_of_absent(
+        self: Arc<Self>,
+        data_dir: PathBuf,
+        mut saved: String,
+    ) {
         let path = data_dir.join(FILE_NAME);
-        let mut saved = tokio::fs::read_to_string(&path).await.unwrap_or_else(|_| "{}".into());
-        self.copies.keep_later(serde_json::from_str(&saved).unwrap_or_default()).await;
         let mut answered = BTreeSet::new();
         loop {
             for edge in self.fleet.status().reachable {
@@ -75,6 +77,14 @@ impl Server {
 }
 
 impl Kept {
+    /// Takes in the saved copies, and returns their text. Each other edge asks for them only once.
+    pub async fn load(&self, data_dir: &Path) -> String {
+        let saved = tokio::fs::read_to_string(data_dir.join(FILE_NAME)).await;
+        let saved = saved.unwrap_or_else(|_| "{}".into());
+        self.keep_later(serde_json::from_str(&saved).unwrap_or_default()).await;
+        saved
+    }
+
     async fn keep_later(&self, copies: BTreeMap<EdgeId, Totals>) {
         let mut kept = self.0.lock().await;
         copies.into_iter().for_each(|(edge, it)| kept.entry(edge).or_default().keep_later(it));

@@ -81,7 +81,8 @@ pub async fn serve(
     tasks.spawn(server.clone().seed_log());
     tasks.spawn(server.clone().keep_indexes());
     tasks.spawn(server.clone().show_loss());
-    tasks.spawn(server.clone().keep_copies_of_absent(config.data_dir));
+    let saved = server.copies.load(&config.data_dir).await;
+    tasks.spawn(server.clone().keep_copies_of_absent(config.data_dir, saved));
     let Server { fleet, stats, marks, .. } = &*server;
     tasks.spawn(crate::totals::share(fleet.clone(), stats.clone(), marks.clone()));
     tasks.spawn(marks.clone().keep_asking(fleet.clone(), stats.clone()));

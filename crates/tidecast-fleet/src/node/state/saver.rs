@@ -5,7 +5,7 @@ use std::time::Duration;
 use rand::Rng;
 use tidecast_wire::time::Time;
 
-use crate::archive::following::Relocation;
+use crate::archive::Relocation;
 use crate::copy::{CopyWrite, Notes};
 use crate::history::chain::Chain;
 use crate::history::edit::Edit;
