@@ -319,6 +319,20 @@ fn a_download_whose_files_are_taken_away_fails_and_touches_nothing() {
 }
 
 #[test]
+fn a_download_that_was_killed_as_it_sized_its_files_is_not_in_its_own_way() {
+    let fixture = Fixture::new(1);
+    let blank = vec![0; 100_000];
+    let users = [&blank[..], b"precious"].concat();
+    for (name, bytes, has_record) in
+        [("own", &blank, true), ("a", &blank, false), ("b", &users, true)]
+    {
+        fs::write(fixture.path(&format!("{name}.partial")), bytes).unwrap();
+        has_record.then(|| File::create(fixture.path(&format!("{name}.resume"))).unwrap());
+        assert_eq!(FileSink::new(fixture.path(name)).is_ok(), name == "own", "{name}");
+    }
+}
+
+#[test]
 fn what_is_in_the_way_is_named_before_the_download_and_left_alone() {
     let fixture = Fixture::new(1);
     let own =

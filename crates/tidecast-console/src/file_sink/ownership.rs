@@ -4,6 +4,7 @@
 
 use std::fs::File;
 use std::io::{self, ErrorKind, Read};
+use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use rustix::fs::{XattrFlags, fremovexattr, fsetxattr, lgetxattr};
@@ -12,6 +13,7 @@ use super::destination::Destination;
 use super::record::{self, Record};
 use super::{PARTIAL, RECORD, ROWS};
 use crate::scratch::format;
+use crate::work_file::next_data;
 use crate::{Layout, ObjectId};
 
 /// The partial file has no header, so it has this attribute, where its file system has any.
@@ -32,6 +34,9 @@ pub fn check(destination: &Destination) -> io::Result<()> {
         Layout::new(ObjectId([0; 32]), length(&partial), block_log2)
             .is_ok_and(|layout| Record::length(&layout) == length(&record))
     };
+    // One that ended as it started has made all its files, and written to none.
+    let was_only_sized =
+        || record.is_file() && length(&record) == 0 && length(&rows) == 0 && is_blank(&partial);
     // A download that is starting makes its files meanwhile, so what may be foreign is found first.
     let found = [&partial, &record, &rows].into_iter().find(|path| length(path) > 0);
     let is_a_download = || {
@@ -39,10 +44,25 @@ pub fn check(destination: &Destination) -> io::Result<()> {
             || starts_like(&record, record::MAGIC)
             || starts_like(&rows, format::MAGIC)
             || (0..32).any(fits_partial)
+            || was_only_sized()
     };
     found
         .filter(|path| !is_a_download() && length(path) > 0)
         .map_or(Ok(()), |it| Err(in_the_way(it)))
+}
+
+/// Whether a file has nothing but zeros.
+fn is_blank(path: &Path) -> bool {
+    let Ok(file) = File::open(path) else { return false };
+    let (mut offset, mut bytes) = (0, vec![0; 1 << 16]);
+    while let Some(start) = next_data(&file, offset) {
+        match file.read_at(&mut bytes, start) {
+            Ok(0) => break,
+            Ok(read) if bytes[..read].iter().all(|byte| *byte == 0) => offset = start + read as u64,
+            _ => return false,
+        }
+    }
+    true
 }
 
 /// Whether a file starts with `magic`, but for a little damage. One that this user may not read is refused
