@@ -33,17 +33,29 @@ pub(crate) fn in_force<'a>(
 
 impl Chain {
     /// Takes from `served` what the entries in these slots take away.
-    pub(crate) fn anticipate(&self, slots: RangeInclusive<u64>, served: &mut State) {
+    pub(crate) fn anticipate(
+        &self,
+        slots: RangeInclusive<u64>,
+        confirmed: &Catalogue,
+        served: &mut State,
+    ) {
         for (_, (body, appendix)) in self.opened(slots) {
             if let Body::Verdicts(verdicts) = body {
-                verdicts.iter().for_each(|(_, it)| served.anticipate(it, &appendix.in_force));
+                verdicts
+                    .iter()
+                    .for_each(|(_, it)| served.anticipate(it, &appendix.in_force, confirmed));
             }
         }
     }
 }
 
 impl State {
-    pub(super) fn anticipate(&mut self, verdict: &Verdict, in_force: &InForce) {
+    pub(super) fn anticipate(
+        &mut self,
+        verdict: &Verdict,
+        in_force: &InForce,
+        confirmed: &Catalogue,
+    ) {
         match verdict.restriction() {
             Some(Edit::SetNetwork(map)) => {
                 self.limited_map(&map).into_iter().for_each(|it| self.make(&it))
@@ -53,6 +65,16 @@ impl State {
         let Verdict::Made(Edit::SetBranch { name, branch, now, .. }) = verdict else { return };
         let Some(old) = self.catalogue.branches.get(name) else { return };
         let had = in_force.get(name).map_or(&[][..], Vec::as_slice);
+        // A rollback that could not be served at first may have dropped the build that players are to stay on.
+        let is_confirmed =
+            |it: &Name| confirmed.branches.get(name).is_some_and(|old| old.has(it, *now));
+        let named = branch.as_ref().and_then(|new| new.current(*now));
+        let regained =
+            named.filter(|it| had.contains(it) && is_confirmed(it) && !old.has(it, *now));
+        let old = &Branch::new(
+            old.builds(*now).chain(regained).cloned().collect(),
+            old.coming(*now).cloned(),
+        );
         let left = branch.as_ref().map(|new| meanwhile(&self.catalogue, (old, new), had, *now));
         self.catalogue().branches.insert(name.clone(), left.unwrap_or_default());
     }

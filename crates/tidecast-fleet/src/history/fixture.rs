@@ -54,7 +54,7 @@ impl Fleet {
         let verdicts = Vec::from_iter(edits.iter().cloned().map(Verdict::Made));
         let in_force = in_force(verdicts.iter(), &self.served.catalogue);
         for verdict in &verdicts {
-            self.served.anticipate(verdict, &in_force);
+            self.served.anticipate(verdict, &in_force, &self.confirmed.catalogue);
             self.committed.decide(0, verdict, self.slot);
         }
         self.backlog.push((edits, in_force, self.committed.clone()));
@@ -76,9 +76,13 @@ impl Fleet {
         }
         self.served = self.confirmed.clone();
         for (edits, in_force, _) in &self.backlog {
-            edits
-                .iter()
-                .for_each(|it| self.served.anticipate(&Verdict::Made(it.clone()), in_force));
+            edits.iter().for_each(|it| {
+                self.served.anticipate(
+                    &Verdict::Made(it.clone()),
+                    in_force,
+                    &self.confirmed.catalogue,
+                )
+            });
         }
     }
 

@@ -76,6 +76,12 @@ impl State {
                 refuse_if(catalogue.branches.contains_key(&whole), Rejection::IsABranch(whole))
             }
             Edit::SetBranch { name, branch: Some(branch), .. } => self.check_branch(name, branch),
+            Edit::Withdraw(name)
+                if catalogue.branches.contains_key(name)
+                    && catalogue.parts(name).all(|it| it.1.withdrawn) =>
+            {
+                Err(Rejection::IsABranch(name.clone()))
+            }
             // An interrupted publish leaves parts with no index.
             Edit::Withdraw(name) if catalogue.is_build(name) => Ok(()),
             Edit::Withdraw(name) => title(name).map(drop),

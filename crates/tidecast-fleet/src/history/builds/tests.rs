@@ -66,6 +66,16 @@ fn neither_a_branch_nor_a_single_file_gets_parts() {
 }
 
 #[test]
+fn a_branch_is_not_withdrawn_though_an_interrupted_publish_once_had_its_name() {
+    let mut fleet = Fleet::new();
+    fleet.edit(listing(part("beta", 1), None));
+    fleet.edit(Edit::Withdraw(name("beta")));
+    fleet.set("beta", "old", 0);
+    let refusal = fleet.ask(Edit::Withdraw(name("beta")), Intent::default());
+    assert_eq!(refusal, Err(Rejection::IsABranch(name("beta"))));
+}
+
+#[test]
 fn a_scheduled_move_keeps_a_rollback_that_waits_for_the_archive() {
     let mut fleet = Fleet::new();
     fleet.publish("bad", &[1], None);

@@ -68,7 +68,11 @@ impl Served {
                 self.banned_at = Some(host.now());
             }
         }
-        chain.anticipate(self.restricted.head.slot + 1..=agreed.head.slot, &mut self.restricted);
+        chain.anticipate(
+            self.restricted.head.slot + 1..=agreed.head.slot,
+            &self.confirmed.catalogue,
+            &mut self.restricted,
+        );
         self.restricted.head = self.restricted.head.max(agreed.head);
         if host.breaks(Rule::GrantsWait) {
             self.restricted = chain.state().clone();
