@@ -10,6 +10,8 @@
 
 The console is also told more. A record keeps its branch when a build is asked for by name, and lists the versions that the folder has held, so a rollback needs no guess. A record of 0.5 that has no name gets it from the wanted index.
 
+**What failed.** The first version took the digits of `ps5` and `win64` for a version. So `ps5-20917` replaced `ps5-10442`, and `kestrel-10467-win64` was another product than `kestrel-10442-win64`. A doubtful version now counts only if the rest of the names is the same.
+
 **What is left.** Two games that are mostly one engine, with names like `sku-10442` and `sku-20917`, give just the inputs of builds 10442 and 10467 of one game. To refuse them would stop every small update of a studio that numbers its builds so, and no build of 0.5 declares anything. That stays a known issue.
 
 **Cost.** If names have no version, an update by name that changes over half of the game needs `--from`, a branch or `--replace`. The build in `hostile.rs` relied on the guess, and is now called `v1`.

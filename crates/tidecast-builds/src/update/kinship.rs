@@ -109,13 +109,21 @@ fn said_by(old_names: &Names, new_names: &Names) -> Said {
     let (old, new) = (old.as_str(), new.as_str());
     let versioned = Versioned::of(old).zip(Versioned::of(new));
     if let Some((old, new)) = versioned.as_ref().filter(|(old, new)| old.product == new.product) {
-        let is_one_line = old.variant.is_some() && old.variant == new.variant;
-        return if is_one_line { Said::OneBuildLine } else { Said::OneProduct };
+        match (old.is_sure && new.is_sure, old.variant == new.variant) {
+            (true, true) => return Said::OneBuildLine,
+            (true, false) | (false, true) => return Said::OneProduct,
+            (false, false) => {}
+        }
     }
-    let starts_alike = words(old).starts_with(&start_of(new, new_names))
+    let starts_alike = split(words(old)[0]).0 == split(words(new)[0]).0
+        && words(old).starts_with(&start_of(new, new_names))
         && words(new).starts_with(&start_of(old, old_names));
+    // Before a doubtful version, a number may be the true one.
     let diverge = versioned.is_some_and(|(old, new)| {
-        old.product.iter().zip(&new.product).any(|(old, new)| old != new)
+        let is_sure = old.is_sure && new.is_sure;
+        let has_digit = |word: &str| !split(word).1.is_empty();
+        let mut pairs = old.product.iter().zip(&new.product);
+        pairs.any(|(old, new)| old != new && (is_sure || !has_digit(old) && !has_digit(new)))
     });
     if !starts_alike {
         Said::TwoProducts
@@ -129,12 +137,12 @@ fn said_by(old_names: &Names, new_names: &Names) -> Said {
     }
 }
 
-/// The words that a build's name shares with its branch, as `sku-104` does with `sku-104-live`, or its first.
+/// The words that a build's name shares with its branch, as `sku-104` does with `sku-104-live`.
 fn start_of<'a>(build: &'a str, names: &Names) -> Vec<&'a str> {
     let mut branch = names.branch.as_ref().map_or(Vec::new(), |it| words(it.as_str()));
     branch.pop();
     let mut build = words(build);
-    build.truncate(build.iter().zip(&branch).take_while(|(own, its)| own == its).count().max(1));
+    build.truncate(build.iter().zip(&branch).take_while(|(own, its)| own == its).count());
     build
 }
 

@@ -4,8 +4,10 @@
 pub struct Versioned<'a> {
     /// The words before the version.
     pub product: Vec<&'a str>,
-    /// The words after it, unless the version is of a form that could be something else.
-    pub variant: Option<Vec<&'a str>>,
+    /// The words after it.
+    pub variant: Vec<&'a str>,
+    /// Whether it can be nothing but a version. The 64 of `win64` looks like a count.
+    pub is_sure: bool,
 }
 
 /// A longer bare number may be a product's code, as in `app-440` and `sku-10442`.
@@ -20,18 +22,24 @@ impl<'a> Versioned<'a> {
             let letters = Some(letters).filter(|it| !["", "v"].contains(it));
             Vec::from_iter(words[..at].iter().copied().chain(letters))
         };
+        let around = |at: usize, letters, is_sure| Self {
+            product: product(at, letters),
+            variant: words[at + 1..].to_vec(),
+            is_sure,
+        };
         if let Some(at) = words.iter().position(|word| is_version(word)) {
-            let variant = Some(words[at + 1..].to_vec());
-            return Some(Self { product: product(at, split(words[at]).0), variant });
+            return Some(around(at, split(words[at]).0, true));
+        } else if let Some(at) = (0..words.len()).find(|at| is_date(&words[*at..].concat())) {
+            let mut dated = around(at, "", false);
+            dated.variant.retain(|word| !is_number(word));
+            return Some(dated);
         }
-        let bare = ((0..words.len()).find(|at| is_date(&words[*at..].concat())))
-            .or_else(|| words.iter().rposition(|word| is_commit(word)))
+        let bare = (words.iter().rposition(|word| is_commit(word)))
             .or_else(|| words.iter().rposition(|word| is_count(word)));
-        let product = bare.map(|at| product(at, "")).or_else(|| {
+        bare.map(|at| around(at, "", false)).or_else(|| {
             let at = words.iter().rposition(|word| is_count(split(word).1))?;
-            Some(product(at, split(words[at]).0))
-        })?;
-        Some(Self { product, variant: None })
+            Some(around(at, split(words[at]).0, false))
+        })
     }
 }
 
