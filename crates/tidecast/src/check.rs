@@ -7,10 +7,11 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use clap::Args;
 use rustix::net::netdevice::name_to_index;
-use tidecast_edge::admin::{Client, check_archive_of};
+use tidecast_edge::admin::{Client, check_archive_of, check_certificate};
 use tidecast_net::Network;
 use tidecast_trust::{
-    ArchiveAddress, ArchiveConfig, ConsoleProfile, EdgeConfig, FleetDir, RelayConfig, read_toml,
+    ArchiveAddress, ArchiveConfig, ConsoleProfile, Credentials, EdgeConfig, FleetDir, RelayConfig,
+    read_toml,
 };
 
 use crate::{say, workable};
@@ -70,6 +71,7 @@ fn report_archive(archive: &ArchiveAddress, entries: u64) -> Result<()> {
 
 fn check_edge(path: &Path, config: &EdgeConfig) -> Result<()> {
     workable::check_edge(config).with_context(|| path.display().to_string())?;
+    check_certificate(&Credentials::open(config)?)?;
     let EdgeConfig { id, peers, console_address, peer_listen, network, .. } = config;
     let (path, mut unchecked) = (path.display(), String::new());
     if let Network::Kernel { interface: Some(name), .. } = network {

@@ -9,7 +9,9 @@ use clap::Args;
 use tidecast_edge::admin::{Genesis, Members, vital_site_warning};
 use tidecast_net::Network;
 use tidecast_trust::units::Rate;
-use tidecast_trust::{ChannelSettings, EdgeAddress, EdgeConfig, EdgeSpec, FleetDir, FleetSpec};
+use tidecast_trust::{
+    ChannelSettings, EdgeAddress, EdgeConfig, EdgeSpec, FleetDir, FleetSpec, Peer,
+};
 use tidecast_wire::catalogue::Provider;
 use tidecast_wire::catalogue::groups::GroupRange;
 use tidecast_wire::ids::EdgeId;
@@ -77,12 +79,12 @@ pub struct Init {
 /// Where on its host a new edge listens.
 #[derive(Args)]
 pub struct Ports {
-    /// The UDP port for consoles
-    #[arg(long, value_name = "PORT", default_value_t = CONSOLE_PORT)]
-    console_port: u16,
-    /// The UDP port for other edges and admin commands
-    #[arg(long, value_name = "PORT", default_value_t = PEER_PORT)]
-    peer_port: u16,
+    /// The UDP port for consoles [default: that of an edge which is on the host already, or else 4433]
+    #[arg(long, value_name = "PORT")]
+    console_port: Option<u16>,
+    /// The UDP port for other edges and admin commands [default: likewise, or else 4435]
+    #[arg(long, value_name = "PORT")]
+    peer_port: Option<u16>,
     /// Where metrics and the health check are served, with no authentication
     /// [default: as on the fleet's other edges, or else 127.0.0.1:9433]
     #[arg(long, value_name = "ADDRESS")]
@@ -103,7 +105,7 @@ impl Init {
         let spec = FleetSpec {
             edges: hosts
                 .iter()
-                .map(|host| self.ports.on(host.address, None))
+                .map(|host| self.ports.on(host.address, None, &[]))
                 .collect::<Result<_>>()?,
             network: Network::Kernel { interface: self.interface, ttl: self.ttl },
             provider: Provider {
@@ -162,9 +164,15 @@ impl Init {
 }
 
 impl Ports {
-    /// An edge on `host`. Unless told otherwise, it serves metrics the way that `sibling` does.
-    pub fn on(&self, host: &str, sibling: Option<&EdgeConfig>) -> Result<EdgeSpec> {
+    /// An edge on `host`. Unless told otherwise, it serves metrics the way that `sibling` does, and
+    /// has the ports of the first of `edges` that is on that host, so that an address alone names that edge.
+    pub fn on(&self, host: &str, sibling: Option<&EdgeConfig>, edges: &[Peer]) -> Result<EdgeSpec> {
         let (ip, ipv6) = resolve(host)?;
+        let there = edges.iter().find(|edge| edge.peer_address.ip() == ip);
+        let console_port =
+            self.console_port.or(there.map(|it| it.console_address.port())).unwrap_or(CONSOLE_PORT);
+        let peer_port =
+            self.peer_port.or(there.map(|it| it.peer_address.port())).unwrap_or(PEER_PORT);
         let inherited = sibling.and_then(|sibling| {
             let address = sibling.metrics_listen?;
             let on_any_host = address.ip().is_loopback() || address.ip().is_unspecified();
@@ -176,9 +184,9 @@ impl Ports {
             metrics.set_ip(ip);
         }
         Ok(EdgeSpec {
-            console_address: (ip, self.console_port).into(),
-            ipv6_address: ipv6.map(|ip| (ip, self.console_port).into()),
-            peer_address: (ip, self.peer_port).into(),
+            console_address: (ip, console_port).into(),
+            ipv6_address: ipv6.map(|ip| (ip, console_port).into()),
+            peer_address: (ip, peer_port).into(),
             metrics_listen: Some(metrics),
         })
     }

@@ -72,7 +72,7 @@ impl ContinueWithout {
 impl AddEdge {
     pub fn run(self) -> Result<()> {
         self.fleet.change_both(|fleet| {
-            let spec = self.new.spec(fleet)?;
+            let spec = self.new.spec(fleet, None)?;
             add(fleet, &spec, &self.new.host()?)
         })
     }
@@ -81,7 +81,8 @@ impl AddEdge {
 impl ReplaceEdge {
     pub fn run(self) -> Result<()> {
         self.old.fleet.change_both(|fleet| {
-            let (spec, host) = (self.new.spec(fleet)?, self.new.host()?);
+            let (spec, host) =
+                (self.new.spec(fleet, Some(EdgeId(self.old.edge)))?, self.new.host()?);
             match fleet.edges().contains(&spec.peer(EdgeId(self.old.edge))) {
                 true => self.at_same_address(fleet, &spec, &host),
                 false => self.at_new_address(fleet, &spec, host),
@@ -184,8 +185,10 @@ impl NewHost {
         Host::parse(&self.host, !self.voter)
     }
 
-    fn spec(&self, fleet: &FleetDir) -> Result<EdgeSpec> {
-        let spec = self.ports.on(self.host()?.address, sibling(fleet).as_ref())?;
+    fn spec(&self, fleet: &FleetDir, replaced: Option<EdgeId>) -> Result<EdgeSpec> {
+        let mut edges = fleet.edges().to_vec();
+        edges.sort_by_key(|edge| Some(edge.id) != replaced);
+        let spec = self.ports.on(self.host()?.address, sibling(fleet).as_ref(), &edges)?;
         ensure!(
             spec.ipv6_address.is_some()
                 || fleet.edges().iter().any(|edge| edge.ipv6_address.is_none()),

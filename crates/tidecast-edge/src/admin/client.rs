@@ -146,7 +146,7 @@ impl Client {
     /// Checks every entry of an archive, and that it takes writes. Returns how many it has.
     pub fn check_archive(&self, archive: &ArchiveAddress) -> Result<u64, Error> {
         let store = history::open(archive, &self.fleet)?;
-        self.runtime.block_on(history::check(store, &self.fleet.archive_key()?))
+        Ok(self.runtime.block_on(history::check(store, &self.fleet.archive_key()?))?.head().slot)
     }
 
     /// Fails if the folder's copy of the history has changes that the fleet has lost. Otherwise it
@@ -491,7 +491,16 @@ impl Client {
     pub fn remove_edge(&self, edge: EdgeId) -> Result<(), Error> {
         let request = Request::RemoveEdge { edge };
         let removal = ask_fleet_if(&self.fleet, &request, || self.renew_locks());
-        self.runtime.block_on(removal).map(|Done {}| ())
+        match self.runtime.block_on(removal) {
+            // An edge answers only once the vote has gone too, which may wait for another's archive.
+            Err(Error::NoQuorum { .. }) if self.has_removed(edge) => Err(Error::InForce),
+            outcome => outcome.map(|Done {}| ()),
+        }
+    }
+
+    fn has_removed(&self, edge: EdgeId) -> bool {
+        let Roster { members, is_current } = self.brief_status().roster;
+        is_current && members.removed.contains(&edge)
     }
 
     /// Has the other edges go on without `edges`, which the operator must have turned off. They get the

@@ -26,8 +26,24 @@ const CONFIRMATION_LAG: Duration = Duration::from_millis(500);
 
 /// Checks, as this edge, every entry of its archive and that it can write there. Returns how many it has.
 pub fn check_archive_of(config: &EdgeConfig) -> Result<u64, Error> {
-    let store = tidecast_archive::for_edge(&config.archive, Credentials::open(config)?.into())?;
-    on_own_runtime(check(with_deadlines(store), &config.archive_key()?))
+    let credentials = Arc::new(Credentials::open(config)?);
+    let store = tidecast_archive::for_edge(&config.archive, credentials.clone())?;
+    let chain = on_own_runtime(check(with_deadlines(store), &config.archive_key()?))?;
+    // An edge is not told of its own revocation.
+    chain.state().revoked_certificates.iter().for_each(|list| _ = credentials.learn(list));
+    check_certificate(&credentials).map(|()| chain.head().slot)
+}
+
+/// Fails if an edge's certificate is known to be revoked.
+pub fn check_certificate(credentials: &Credentials) -> Result<(), Error> {
+    let certificate = credentials.certificate();
+    match credentials.is_revoked(&certificate) {
+        true => Err(Error::Refused(format!(
+            "the certificate of {0} is revoked. Run `tidecast certificate renew {0}`, and install its folder",
+            certificate.holder
+        ))),
+        false => Ok(()),
+    }
 }
 
 /// Has a folder that too few edges have answered hear of revocations from the archive. Without them, it could
@@ -57,13 +73,13 @@ fn on_own_runtime<T>(work: impl Future<Output = Result<T, Error>>) -> Result<T, 
     outcome
 }
 
-pub(super) async fn check(store: Arc<dyn Store>, key: &ArchiveKey) -> Result<u64, Error> {
+pub(super) async fn check(store: Arc<dyn Store>, key: &ArchiveKey) -> Result<Chain, Error> {
     let mut chain = Chain::new(key);
     let archive = Archive::new(store.clone(), key);
     archive.catch_up(&mut chain).await.map_err(unusable(&*store))?;
     probe(&*store).await?;
     archive.try_writes(&chain).await.map_err(unusable(&*store))?;
-    Ok(chain.head().slot)
+    Ok(chain)
 }
 
 pub(super) fn open(address: &ArchiveAddress, fleet: &FleetDir) -> Result<Arc<dyn Store>, Error> {

@@ -359,6 +359,21 @@ fn a_revocation_that_leaves_no_majority_is_not_confirmed() {
 }
 
 #[test]
+fn check_fails_for_an_edge_whose_certificate_only_the_folder_or_the_archive_knows_is_revoked() {
+    let (work, mut up) = Workdir::with_fleet();
+    fs::copy(work.path("fleet/edge-1/edge.pem"), work.path("installed.pem")).unwrap();
+    work.run("certificate revoke --fleet fleet edge-1 --force");
+    assert!(up.stop(Signal::INT).success());
+    work.refuse("check fleet", "edge-1 is revoked");
+    work.tool(
+        "sh",
+        &["-c", "cd fleet/edge-1; rm -r data revoked.crl; cp ../../installed.pem edge.pem"],
+    );
+    work.refuse("check fleet/edge-1/edge.toml", "edge-1 is revoked");
+    work.run("check fleet/edge-0/edge.toml");
+}
+
+#[test]
 fn an_old_copy_that_nothing_answers_renews_no_edge_unless_it_is_forced() {
     let (work, mut up) = Workdir::with_fleet();
     assert!(up.stop(Signal::INT).success());

@@ -100,6 +100,35 @@ fn a_replacement_that_waits_for_the_archive_is_made_whole() {
 }
 
 #[test]
+fn an_address_alone_names_the_edge_that_is_there_whatever_its_ports() {
+    in_private_network(|| {
+        let work = Workdir::new();
+        let ports = "--console-port 5000 --peer-port 5001";
+        work.run(&format!(
+            "init --dir fleet --backbone 1Gbit --interface lo {ports} 127.0.0.2,127.0.0.3,127.0.0.4"
+        ));
+        let _edges = [0, 1].map(|edge| start_edge(&work, edge));
+        (0..2).for_each(|edge| work.wait_until_serving(edge));
+        assert!(work.run("add-edge --fleet fleet 127.0.0.3@west").contains("edge-1"));
+        assert!(work.run("replace-edge --fleet fleet 2 127.0.0.4 --force").contains("edge-2"));
+        assert!(work.run("certificate list --fleet fleet").contains("revoked"));
+    });
+}
+
+#[test]
+fn a_removal_whose_vote_waits_for_another_edges_archive_is_made_and_not_confirmed() {
+    in_private_network(|| {
+        let (work, [_first, second, _third]) = fleet_on_loopback();
+        drop(second);
+        work.tool("sed", &["-i", "s/fleet.archive/nowhere/", "fleet/edge-1/edge.toml"]);
+        let _second = start_edge(&work, 1);
+        work.wait_until_serving(1);
+        let mut remove = work.start("remove-edge --fleet fleet 2 --force");
+        assert_eq!(remove.end().code(), Some(3), "{}", remove.printed());
+    });
+}
+
+#[test]
 fn roots_commands_leave_every_file_to_the_folders_owner() {
     in_private_network(|| {
         let (work, _edges) = fleet_on_loopback();
