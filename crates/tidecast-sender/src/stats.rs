@@ -7,19 +7,20 @@ use std::sync::{Mutex, MutexGuard};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tidecast_wire::ids::EdgeId;
+use tidecast_wire::ids::{EdgeId, Name};
 use tidecast_wire::refusal::Refusal;
 use tidecast_wire::time::Time;
 use tidecast_wire::title_id::TitleId;
 
-pub use self::copies::News;
 pub use crate::base::admissions::Admissions;
 pub use crate::base::count::Count;
 use crate::base::faults::Faults;
 use crate::base::lock::lock;
-use crate::census::Census;
-use crate::census::stays::Arrivals;
-use crate::links::{LinkStatus, LiveLinks, OutcomeCounter, Outcomes, Relays, SavedOutcomes};
+use crate::census::stays::{Arrivals, Mark, StayId};
+use crate::census::{Census, Crowd};
+use crate::links::{
+    DownloadId, LinkStatus, LiveLinks, OutcomeCounter, Outcomes, Relays, SavedOutcomes,
+};
 
 /// An edge that has been silent for this long no longer holds the fleet to its limit on memory.
 const GONE_AFTER: Duration = Duration::from_secs(30);
@@ -33,6 +34,21 @@ pub enum Kind {
     Counter,
     /// It tells the present.
     Gauge,
+}
+
+/// An edge's counts at one moment, through restarts, with what names their newest parts.
+#[derive(Debug)]
+pub struct News {
+    /// What to pass to [`Stats::note_kept`].
+    pub number: u64,
+    /// It has only the links below which downloads have finished since the last call.
+    pub outcomes: Outcomes,
+    /// The past of each title.
+    pub crowds: BTreeMap<Name, Crowd>,
+    /// The marks that have moved since the last call.
+    pub marks: Vec<(StayId, Mark)>,
+    /// The reports of completion that have come since then.
+    pub completions: Vec<DownloadId>,
 }
 
 macro_rules! stats {

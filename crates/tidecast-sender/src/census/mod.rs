@@ -7,6 +7,7 @@
 mod counted;
 mod crowd;
 mod histogram;
+mod mark;
 pub mod stays;
 mod table;
 mod tally;

@@ -10,10 +10,10 @@
 use std::collections::HashMap;
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
 use tidecast_wire::time::Time;
 
 use super::crowd::ByRoute;
+pub use super::mark::{Bytes, Mark, StayId};
 use super::tally::Provisional;
 
 /// How long an edge may be paused and still have its part taken into account.
@@ -22,16 +22,6 @@ pub const REMEMBERED: Duration = Duration::from_mins(10);
 const MOST_STAYS: usize = 200_000;
 /// The wait before a question is first repeated. Each wait is then as long as all before it.
 const FIRST_REPEAT: Duration = Duration::from_millis(500);
-
-/// A hash of a download and of the time in an edge's offer to it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct StayId(pub(crate) u64);
-
-/// A console's bytes from channels and by unicast, since its download began.
-pub type Bytes = (u64, u64);
-
-/// How far a stay has been counted. It has none before its first report.
-pub type Mark = Option<Bytes>;
 
 /// The marks of one edge's latest stays.
 #[derive(Debug, Default)]

@@ -3,7 +3,7 @@
 use std::sync::{Arc, Mutex};
 
 use super::crowd::{ByRoute, Crowd};
-use super::stays::{Mark, StayId};
+use super::mark::{Mark, StayId};
 use crate::base::lock::lock;
 
 /// The binary digits of a title's buckets and a link's: 16 to each doubling, and 2. Links are many.

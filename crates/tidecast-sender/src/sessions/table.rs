@@ -55,7 +55,7 @@ pub struct SessionTable {
     keyrings: BTreeMap<TitleId, Arc<Keyring>>,
     key_slots: KeySlots,
     passes: PassHolders,
-    receipts: VecDeque<receipts::Receipt>,
+    receipts: VecDeque<Receipt>,
     turns: Turns,
     sweep_from: SessionId,
     last_sweep: Time,
@@ -74,6 +74,14 @@ pub struct SessionTable {
     offers: usize,
     has_backlog: bool,
     rng: SmallRng,
+}
+
+/// A console that has finished, and waits to be told that it is counted.
+struct Receipt {
+    session_id: SessionId,
+    /// The first copy of the counts that has its completion.
+    copy: u64,
+    until: Time,
 }
 
 enum Entry {

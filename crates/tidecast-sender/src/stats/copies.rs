@@ -1,30 +1,12 @@
 //! What an edge's counts need from whoever copies them to the other edges. With no such caller, all are final at once.
 
-use std::collections::BTreeMap;
-
-use tidecast_wire::ids::Name;
 use tidecast_wire::time::Time;
 
-use super::Stats;
+use super::{News, Stats};
 use crate::base::lock::lock;
+use crate::census::ByRoute;
 use crate::census::stays::{Arrival, Mark, StayId};
-use crate::census::{ByRoute, Crowd};
-use crate::links::{DownloadId, Outcomes};
-
-/// An edge's counts at one moment, through restarts, with what names their newest parts.
-#[derive(Debug)]
-pub struct News {
-    /// What to pass to [`Stats::note_kept`].
-    pub number: u64,
-    /// It has only the links below which downloads have finished since the last call.
-    pub outcomes: Outcomes,
-    /// The past of each title.
-    pub crowds: BTreeMap<Name, Crowd>,
-    /// The marks that have moved since the last call.
-    pub marks: Vec<(StayId, Mark)>,
-    /// The reports of completion that have come since then.
-    pub completions: Vec<DownloadId>,
-}
+use crate::links::DownloadId;
 
 impl Stats {
     /// Takes a copy. From the first call on, no console is told that it is counted until a copy with it is kept.

@@ -5,19 +5,12 @@ use std::time::Duration;
 use tidecast_wire::message::{Notice, ToConsole};
 use tidecast_wire::time::Time;
 
-use super::SessionTable;
+use super::{Receipt, SessionTable};
 use crate::sessions::connections::{Connections, SessionId};
 
 /// A console waits no longer than this for another edge to take a copy.
 const LONGEST_WAIT: Duration = Duration::from_secs(2);
 const LOOK_EVERY: Duration = Duration::from_millis(5);
-
-pub(super) struct Receipt {
-    pub session_id: SessionId,
-    /// The first copy of the counts that has its completion.
-    copy: u64,
-    until: Time,
-}
 
 impl SessionTable {
     pub(super) fn finish(
