@@ -161,9 +161,17 @@ impl Publisher<'_> {
                         .committed(name)
                         .is_some_and(|it| *blake3::hash(&index.encode()).to_hex() == it.object)
                 };
-                let is_listed = has(self.name, &undeclared)
-                    || self.name.preview().is_some_and(|it| has(&it, &undeclared.preview()));
-                if is_listed { undeclared } else { release.index() }
+                let is_listed = |index: &Index| {
+                    has(self.name, index)
+                        || self.name.preview().is_some_and(|it| has(&it, &index.preview()))
+                };
+                [undeclared, release.index()].into_iter().find(is_listed).with_context(|| {
+                    format!(
+                        "{} was another build or had other patches, and a name never changes its bytes. \
+                         If this is its folder, first publish again the builds that it was patched from",
+                        self.name
+                    )
+                })?
             }
             None => release.index(),
         };
