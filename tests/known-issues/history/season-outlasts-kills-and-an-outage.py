@@ -44,7 +44,7 @@ def play(lab):
         need(until(lambda: all(is_up(it) for it in lab.status()["edges"]), 90), f"edge {edge} did not return")
 
     def is_up(edge):
-        return edge["report"] and edge["report"]["fleet"]["caught_up"]
+        return edge.get("report") and edge["report"]["fleet"]["is_settled"] and edge["report"]["fleet"]["votes"]
 
     os.mkdir("disk")
     sh("mount", "-t", "tmpfs", "-o", "size=50m,nr_inodes=10000", "tmpfs", "disk")
