@@ -10,6 +10,8 @@
 
 The new test then showed that a backup which is put back under a later build's record was taken for that build, so its changed files were kept as the player's. A label that names another build now makes the update look at what the folder is.
 
+**What failed.** The tester of players broke that fix twice. An add-on that was merged with `cp -a` brought its label, and the game was then refused as another. So a label now beats a record only if most of what only the recorded build has is gone. And `get -o ..`, from a folder that the new build drops, stopped half-way, so the path is now resolved as far as its last `..`. Each has a test beside the first.
+
 **Cost.** Two more calls for each sync. A folder that is moved during its update is left as after a crash, where it used to be finished under the wrong name. If it is then far from its record, the next update keeps the old build's changed files as the player's.
 
 **Test.** `a_folder_that_is_swapped_at_any_step_is_not_called_updated_and_both_can_be_updated_later`. The tester's two scripts failed before the fix and pass with it. The relative path has no test of its own in the project.

@@ -67,7 +67,7 @@ impl Folder {
     /// Opens a folder to read it.
     pub fn open(path: &Path) -> Result<Self> {
         let open = || {
-            let (given, path) = (std::path::absolute(path)?, path.canonicalize()?);
+            let (given, path) = (without_way_back(path)?, path.canonicalize()?);
             let dir = Dir::open_ambient_dir(&path, cap_std::ambient_authority())?;
             io::Result::Ok(Self { given, ..Self::at(path, Parents::beneath(dir.into())) })
         };
@@ -371,6 +371,13 @@ impl Disk for Folder {
         }
         replace(&self.path.join(INNER_RECORD), record).map_err(cant("write", INNER_RECORD))
     }
+}
+
+/// The absolute path, resolved as far as its last `..`, since an update may remove the folder before that.
+fn without_way_back(path: &Path) -> io::Result<PathBuf> {
+    let path = std::path::absolute(path)?;
+    let Some(back) = path.ancestors().find(|it| it.ends_with("..")) else { return Ok(path) };
+    Ok(back.canonicalize()?.join(path.strip_prefix(back).expect("it is an ancestor")))
 }
 
 fn sync_one(file: File) -> io::Result<()> {

@@ -402,11 +402,22 @@ impl<'a> Update<'a> {
 
     /// Whether the folder has files, and no record of the build that they are.
     fn is_unknown(&mut self) -> Result<bool> {
-        // A backup that is put back brings its own label, and finds a later build's record.
+        if !self.has_anything()? {
+            return Ok(false);
+        }
+        let recorded = self.journal.base.clone();
+        if !recognise::is_there(&mut self.site.disk, &recorded) {
+            return Ok(true);
+        }
+        // A backup that is put back brings its own label, but so does an add-on that is copied in.
         let labelled = decode_label(&self.site.disk.traces().label);
-        let is_other = labelled.is_some_and(|(id, ..)| id != self.journal.base.id());
-        Ok(self.has_anything()?
-            && (is_other || !recognise::is_there(&mut self.site.disk, &self.journal.base)))
+        let Some((id, full, _)) = labelled.filter(|it| it.0 != recorded.id()) else {
+            return Ok(false);
+        };
+        match self.fetch_manifest(&full, id) {
+            Err(error) if is_unavailable(&error) => Ok(false),
+            labelled => Ok(recognise::has_replaced(&mut self.site.disk, &*labelled?, &recorded)),
+        }
     }
 
     /// Guesses which build a folder is, if it is more like one than like `best`. A guess only says which

@@ -15,6 +15,11 @@ pub fn is_likelier(disk: &mut dyn Disk, candidate: &Manifest, rival: &Manifest) 
         && own.max(likeness(disk, candidate, &Manifest::default())) > 0.5
 }
 
+/// Whether the folder is like `candidate`, and lacks most of what only `recorded` has.
+pub fn has_replaced(disk: &mut dyn Disk, candidate: &Manifest, recorded: &Manifest) -> bool {
+    likeness(disk, recorded, candidate) <= 0.5 && is_likelier(disk, candidate, recorded)
+}
+
 /// The share of a sample of `candidate`'s pieces that the folder has. Only pieces that `rival` lacks
 /// are tried, since the others say nothing. If there are none, it is a half.
 fn likeness(disk: &mut dyn Disk, candidate: &Manifest, rival: &Manifest) -> f64 {

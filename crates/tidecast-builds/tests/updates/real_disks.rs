@@ -404,3 +404,29 @@ fn a_folder_that_is_swapped_at_any_step_is_not_called_updated_and_both_can_be_up
         assert!(studio.trees[1].0.iter().all(|(path, it)| found.get(path) == Some(it)), "{step}");
     }
 }
+
+#[test]
+fn an_add_on_that_is_copied_in_with_its_label_does_not_pass_for_the_game() {
+    let _turn = take_turn();
+    let (old, maps) = (Tree::of(&[("main.pak", 3 * MIB)]), Tree::of(&[("maps.pak", 2 * MIB)]));
+    let new = old.clone().edit("main.pak", |bytes| bytes[0] ^= 1);
+    let studio =
+        Studio::with_names(&[("maps-1.0", &maps), ("game-1.0", &old), ("game-1.1", &new)], 1, None);
+    with_private_mounts(|| {
+        let disk = Image::mount("mkfs.ext4 -q", 64);
+        let add_on = made(&disk.root.join("add-on"));
+        player(&add_on).get_exactly(&studio, 0);
+        player(&disk.root).get_exactly(&studio, 1);
+        system(&format!("cp -a {}/game/. {}/game", add_on.display(), disk.root.display()));
+        player(&disk.root).get(&studio, 2);
+        assert_eq!(player(&disk.root).tree(), new.clone().file("maps.pak", maps.bytes("maps.pak")));
+    });
+}
+
+#[test]
+fn a_folder_can_be_named_by_way_of_one_that_its_update_removes() {
+    let _turn = take_turn();
+    let (studio, home) = (shifted(), TempDir::new().unwrap());
+    player(&home).get_exactly(&studio, 0);
+    Player::on(Folder::open(&home.path().join("game/old/..")).unwrap()).get_exactly(&studio, 1);
+}
