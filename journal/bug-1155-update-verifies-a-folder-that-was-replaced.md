@@ -6,7 +6,7 @@
 
 **Causes.** An update reaches files through a descriptor, but its record, its label and its verdict go by the path. Nothing compared the two, as is done for a single file. The path was also first resolved only once the index had come.
 
-**Fix.** Every sync of a folder checks that the path, as given and with its links followed, still leads to the open folder. Each step of an update ends with a sync, and so does the whole, so no caller can miss that. An install, and every call of the C library, makes its path absolute at once.
+**Fix.** Every sync of a folder checks that the path, as given and with its links followed, still leads to the open folder. Each step of an update ends with a sync, and so does the whole, so no caller can miss that. An install makes its path absolute at once, and so does the C library with `scratch_path`.
 
 The new test then showed that a backup which is put back under a later build's record was taken for that build, so its changed files were kept as the player's. A label that names another build now makes the update look at what the folder is.
 

@@ -20,13 +20,11 @@ use tidecast_console::{Error, SinkError};
 use crate::arguments::string;
 use crate::status::{Failure, Status};
 
-/// A path need not be UTF-8. It is resolved now, as the application may change its directory later.
+/// A path need not be UTF-8.
 unsafe fn optional_path(start: *const c_char) -> Option<PathBuf> {
     // SAFETY: it ends in a zero byte.
     let bytes = unsafe { string(start, "path") }.ok()?.to_bytes();
-    let path = OsStr::from_bytes(bytes);
-    // Whatever uses a path that can't be resolved says what is wrong with it.
-    Some(std::path::absolute(path).unwrap_or_else(|_| path.into()))
+    Some(OsStr::from_bytes(bytes).into())
 }
 
 impl From<Error> for Failure {

@@ -10,6 +10,7 @@ use tidecast_console::{
     BlockReader, BlockSet, Layout, ObjectId, ProvenBlock, Scratch, ScratchFile, Sink, SinkError,
 };
 
+use super::file::failure;
 use super::optional_path;
 use crate::arguments::{Growable, required};
 use crate::status::Failure;
@@ -96,6 +97,8 @@ impl OwnStorage {
         required(calls.write, "write")?;
         // SAFETY: the header's rules.
         let scratch_path = unsafe { optional_path(calls.scratch_path) };
+        // The application may change its directory before the title is offered.
+        let scratch_path = scratch_path.map(std::path::absolute).transpose().map_err(failure)?;
         Ok(Self { calls, scratch_path, scratch: None, object: None })
     }
 }
