@@ -8,8 +8,10 @@
 
 **Fix.** The library has its own allocator, with a reserve of 64 MiB that it maps once and never gives up. An allocation that the system refuses is served from there, and halts every download as a cancel would. Each then returns `TIDECAST_STATUS_NO_MEMORY` and keeps its progress. Large buffers go to the allocator if they can't be mapped. Another 2 MiB are unmapped at that moment, for glibc and AWS-LC.
 
-**What failed.** glibc aborts if it can't note a new thread's destructor. Hiding that call from Rust only moved the abort, since Rust keeps its own notes on threads in glibc's heap too. So a thread that seizes every freed byte, again and again, still ended 3 runs of 12. That stays a known issue. One that took all memory once, at a random moment, ended none of 60, and a limit that fell below the process's size ended none of 12.
+**What failed.** At first the halt lasted until the next download began, so the opening of its file, which comes before that, would have been cancelled. It now ends with the last running download.
+
+glibc aborts if it can't note a new thread's destructor. Hiding that call from Rust only moved the abort, since Rust keeps its own notes on threads in glibc's heap too. So a thread that seizes every freed byte, again and again, still ended 3 runs of 12. That stays a known issue. One that took all memory once, at a random moment, ended none of 60, and a limit that fell below the process's size ended none of 12.
 
 **Cost.** 66 MiB of addresses, and one more dependency. Under a limit, channels need 304 MiB where they needed 240, and a download with just 128 MiB may stop where it had finished.
 
-**Test.** `tests/known-issues/installs/c-library-aborts-when-its-memory-is-taken.py`, which failed until now.
+**Test.** `tests/known-issues/installs/c-library-aborts-when-its-memory-is-taken.py`, which failed until now, and `a_shortage_halts_only_the_downloads_that_are_running`, which failed with that first halt.

@@ -62,23 +62,23 @@ pub fn guarding<T>(download: impl FnOnce() -> Result<T>) -> Result<T> {
 struct Running;
 
 impl Running {
-    /// A halt lasts until every download has seen it, and the ballast fits again.
     fn begin() -> Option<Self> {
         let mut state = state();
-        if state.running == 0 {
-            state.ballast = state.ballast.or_else(|| map(BALLAST));
-            halt::set(state.ballast.is_none());
+        if halt::is_on() {
+            return None;
         }
-        (!halt::is_on()).then(|| {
-            state.running += 1;
-            Self
-        })
+        state.ballast = Some(state.ballast.or_else(|| map(BALLAST))?);
+        state.running += 1;
+        Some(Self)
     }
 }
 
+/// A halt lasts until every download has seen it.
 impl Drop for Running {
     fn drop(&mut self) {
-        state().running -= 1;
+        let mut state = state();
+        state.running -= 1;
+        halt::set(halt::is_on() && state.running > 0);
     }
 }
 
@@ -137,13 +137,14 @@ fn allocate(layout: Layout, from_system: impl Fn() -> *mut u8) -> *mut u8 {
         return first;
     }
     let mut state = state();
+    let block = (START.load(Relaxed) != 0).then(|| state.heap.allocate_first_fit(layout).ok());
+    let Some(block) = block.flatten() else { return from_system() };
+    halt::set(state.running > 0);
     if let Some(ballast) = state.ballast.take() {
-        halt::set(true);
         // SAFETY: nothing uses that mapping.
         unsafe { libc::munmap(ballast as *mut _, BALLAST) };
     }
-    let block = (START.load(Relaxed) != 0).then(|| state.heap.allocate_first_fit(layout).ok());
-    block.flatten().map_or_else(from_system, NonNull::as_ptr)
+    block.as_ptr()
 }
 
 fn is_reserved(block: *mut u8) -> bool {
@@ -162,4 +163,38 @@ fn map(length: usize) -> Option<usize> {
 
 fn state() -> MutexGuard<'static, State> {
     STATE.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+#[cfg(test)]
+mod tests {
+    use tidecast_console::Control;
+
+    use super::*;
+
+    #[test]
+    fn a_shortage_halts_only_the_downloads_that_are_running() {
+        let run_short = |bytes| {
+            let layout = Layout::array::<u8>(bytes).unwrap();
+            let block = allocate(layout, null_mut);
+            if !block.is_null() {
+                // SAFETY: it has just been allocated so.
+                unsafe { ALLOCATOR.dealloc(block, layout) };
+            }
+            !block.is_null()
+        };
+        let download = |bytes| {
+            crate::status::guard(|| {
+                guarding(|| match (run_short(bytes), Control::default().is_cancelled()) {
+                    (_, true) => Err(Status::Cancelled.because("halted")),
+                    (_, false) => Ok(()),
+                })
+            })
+        };
+        assert_eq!(download(100), Status::NoMemory);
+        // Opening a file looks whether it was cancelled, and comes before the next download.
+        assert!(!Control::default().is_cancelled());
+        assert!(run_short(100) && !Control::default().is_cancelled());
+        // Whoever asks for an absurd size and can take a refusal has not used the memory up.
+        assert_eq!(download(2 * RESERVE), Status::Ok);
+    }
 }
