@@ -11,6 +11,7 @@
 The console is also told more. A record keeps its branch when a build is asked for by name, and lists the versions that the folder has held, so a rollback needs no guess. A record of 0.5 that has no name gets it from the wanted index.
 
 **What failed.** The first version took the digits of `ps5` and `win64` for a version. So `ps5-20917` replaced `ps5-10442`, and `kestrel-10467-win64` was another product than `kestrel-10442-win64`. A doubtful version now counts only if the rest of the names is the same.
+The tester of players also had `ue5.3-falcon-1.0` replace `ue5.3-kestrel-1.0`, and was refused updates from `beta` to `rc` and to a commit that has only digits. Other words after a version now count against it, a stage of a release does not, and one of two commits may look like a number. If both do, as about one pair in 120 will, the update needs half of the bytes.
 
 **What is left.** Two games that are mostly one engine, with names like `sku-10442` and `sku-20917`, give just the inputs of builds 10442 and 10467 of one game. To refuse them would stop every small update of a studio that numbers its builds so, and no build of 0.5 declares anything. That stays a known issue.
 

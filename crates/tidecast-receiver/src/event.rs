@@ -151,7 +151,7 @@ pub enum Wait {
     #[error("nothing comes from the edge: the way to it is jammed or down")]
     NoReply,
     /// The download keeps its progress, and goes on when the application gives it a token.
-    #[error("the token has expired, and the download waits for another")]
+    #[error("the token was refused, and the download waits for another")]
     Token,
     /// Another title has the line. Wanted ranges still come meanwhile.
     #[error("another title is being downloaded first")]

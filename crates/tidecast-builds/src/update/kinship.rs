@@ -5,7 +5,7 @@ use std::collections::HashSet;
 use minicbor::{Decode, Encode};
 use tidecast_wire::ids::Name;
 
-use super::naming::{Versioned, split, words};
+use super::naming::{Versioned, differ_in_a_commit, is_stage, split, words};
 use crate::index::Index;
 use crate::manifest::{BuildId, Entry, Manifest, PieceHash, folded, name_of, parent};
 
@@ -109,11 +109,18 @@ fn said_by(old_names: &Names, new_names: &Names) -> Said {
     let (old, new) = (old.as_str(), new.as_str());
     let versioned = Versioned::of(old).zip(Versioned::of(new));
     if let Some((old, new)) = versioned.as_ref().filter(|(old, new)| old.product == new.product) {
+        // What looks like the version may be an engine's, with the game's name after it.
+        let mut pairs = old.variant.iter().zip(&new.variant);
+        let has_other_words = pairs.any(|(old, new)| are_other_words(old, new));
         match (old.is_sure && new.is_sure, old.variant == new.variant) {
             (true, true) => return Said::OneBuildLine,
+            (true, false) if has_other_words => {}
             (true, false) | (false, true) => return Said::OneProduct,
             (false, false) => {}
         }
+    }
+    if differ_in_a_commit(old, new) {
+        return Said::OneProduct;
     }
     let starts_alike = split(words(old)[0]).0 == split(words(new)[0]).0
         && words(old).starts_with(&start_of(new, new_names))
@@ -121,9 +128,10 @@ fn said_by(old_names: &Names, new_names: &Names) -> Said {
     // Before a doubtful version, a number may be the true one.
     let diverge = versioned.is_some_and(|(old, new)| {
         let is_sure = old.is_sure && new.is_sure;
-        let has_digit = |word: &str| !split(word).1.is_empty();
         let mut pairs = old.product.iter().zip(&new.product);
-        pairs.any(|(old, new)| old != new && (is_sure || !has_digit(old) && !has_digit(new)))
+        pairs.any(|(old, new)| {
+            are_other_words(old, new) || is_sure && old != new && !is_stage(old) && !is_stage(new)
+        })
     });
     if !starts_alike {
         Said::TwoProducts
@@ -135,6 +143,11 @@ fn said_by(old_names: &Names, new_names: &Names) -> Said {
     } else {
         Said::Nothing
     }
+}
+
+/// Whether two words differ, and neither has a number or is a stage of a release.
+fn are_other_words(old: &str, new: &str) -> bool {
+    old != new && [old, new].iter().all(|word| split(word).1.is_empty() && !is_stage(word))
 }
 
 /// The words that a build's name shares with its branch, as `sku-104` does with `sku-104-live`.

@@ -6,7 +6,7 @@ pub struct Versioned<'a> {
     pub product: Vec<&'a str>,
     /// The words after it.
     pub variant: Vec<&'a str>,
-    /// Whether it can be nothing but a version. The 64 of `win64` looks like a count.
+    /// Whether it can be nothing but a version. The digits of `win64` and `ue5.3` only look like one.
     pub is_sure: bool,
 }
 
@@ -28,7 +28,7 @@ impl<'a> Versioned<'a> {
             is_sure,
         };
         if let Some(at) = words.iter().position(|word| is_version(word)) {
-            return Some(around(at, split(words[at]).0, true));
+            return Some(around(at, "", true));
         } else if let Some(at) = (0..words.len()).find(|at| is_date(&words[*at..].concat())) {
             let mut dated = around(at, "", false);
             dated.variant.retain(|word| !is_number(word));
@@ -37,10 +37,30 @@ impl<'a> Versioned<'a> {
         let bare = (words.iter().rposition(|word| is_commit(word)))
             .or_else(|| words.iter().rposition(|word| is_count(word)));
         bare.map(|at| around(at, "", false)).or_else(|| {
-            let at = words.iter().rposition(|word| is_count(split(word).1))?;
+            let at = words
+                .iter()
+                .rposition(|word| is_count(split(word).1) || is_dotted(split(word).1))?;
             Some(around(at, split(words[at]).0, false))
         })
     }
+}
+
+/// Whether two names differ only in a commit. One hash in eleven looks like a code, so one of the two may.
+pub fn differ_in_a_commit(one: &str, other: &str) -> bool {
+    let (one, other) = (words(one), words(other));
+    let are_commits = |one: &str, other: &str| {
+        one.len() == other.len()
+            && is_hex(one)
+            && is_hex(other)
+            && (is_commit(one) || is_commit(other))
+    };
+    one.len() == other.len()
+        && one.iter().zip(&other).all(|(one, other)| one == other || are_commits(one, other))
+}
+
+/// Whether a word says only how finished a build is.
+pub fn is_stage(word: &str) -> bool {
+    ["alpha", "beta", "rc"].contains(&split(word).0.trim_end_matches('.'))
 }
 
 pub fn words(name: &str) -> Vec<&str> {
@@ -52,13 +72,14 @@ pub fn split(word: &str) -> (&str, &str) {
     word.split_at(word.find(|it: char| it.is_ascii_digit()).unwrap_or(word.len()))
 }
 
-/// Such as `1.0`, `2.1b`, `v2` and `kestrel1.0`.
+/// Such as `1.0`, `2.1b` and `v2`.
 fn is_version(word: &str) -> bool {
-    let (letters, number) = split(word);
-    match number.split_once('.') {
-        Some((major, rest)) => is_number(major) && rest.starts_with(|it: char| it.is_ascii_digit()),
-        None => letters == "v" && is_number(number),
-    }
+    is_dotted(word) || word.strip_prefix('v').is_some_and(|it| is_dotted(it) || is_number(it))
+}
+
+fn is_dotted(word: &str) -> bool {
+    let starts_with_a_digit = |rest: &str| rest.starts_with(|it: char| it.is_ascii_digit());
+    word.split_once('.').is_some_and(|(major, rest)| is_number(major) && starts_with_a_digit(rest))
 }
 
 /// Whether it starts like `20270109`.
@@ -70,10 +91,13 @@ fn is_date(text: &str) -> bool {
 }
 
 fn is_commit(word: &str) -> bool {
-    let is_hex = word.bytes().all(|it| matches!(it, b'0'..=b'9' | b'a'..=b'f'));
     // Letters and then a number, as in `ab10442`, are more often a product's code.
     let (_, rest) = split(word);
-    word.len() >= DIGITS_IN_A_COMMIT && is_hex && !rest.is_empty() && !is_number(rest)
+    word.len() >= DIGITS_IN_A_COMMIT && is_hex(word) && !rest.is_empty() && !is_number(rest)
+}
+
+fn is_hex(word: &str) -> bool {
+    word.bytes().all(|it| matches!(it, b'0'..=b'9' | b'a'..=b'f'))
 }
 
 fn is_count(word: &str) -> bool {

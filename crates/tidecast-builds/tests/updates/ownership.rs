@@ -171,13 +171,23 @@ fn one_layout_makes_no_versions_of_builds_whose_names_do_not_say_so() {
         ("kestrel-1-9", "kestrel-2-0", 16, true),
         ("build1041", "build1042", 16, true),
         ("kestrel-41-win64", "kestrel-42-win64", 1, true),
+        ("ue5.3-kestrel-1.0", "ue5.3-falcon-1.0", 16, false),
+        ("ue-5.3-kestrel-1.0", "ue-5.3-falcon-1.0", 4, false),
+        ("team17-kestrel", "team17-falcon", 4, false),
+        ("falcon-1_0_3", "falcon-1_1_0", 16, true),
+        ("kestrel-beta-0.9", "kestrel-rc-1.0", 16, true),
+        ("kestrel-1.0-alpha", "kestrel-1.0-beta", 1, true),
+        ("kestrel1.0", "kestrel1.1", 1, true),
+        ("kestrel-3fa9c1d", "kestrel-4417902", 1, true),
+        ("kestrel-ab12345", "kestrel-3fa9c1d", 1, true),
         ("kestrel-41", "kestrel-42", 1, true),
         ("kestrel-2027-01-09", "kestrel-2027-02-01", 1, true),
         ("kestrel-1.0", "kestrel-2.0-rc1", 1, true),
         ("kestrel-10442", "kestrel-10467", 16, true),
     ] {
         let [first, second] = &with_one_engine(engine);
-        let is_linked = old[..4] == new[..4] && !old.starts_with("acme");
+        let split = |name: &'static str| name.split(|it: char| it.is_ascii_digit()).next();
+        let is_linked = split(old) == split(new);
         let studio = Studio::with_names(&[(old, first), (new, second)], is_linked.into(), None);
         for (from, to) in [(0, 1), (1, 0)] {
             let mut player = Player::with(&studio, from);

@@ -321,3 +321,10 @@ fn a_download_that_has_not_begun_outwaits_an_expiry_only_if_it_is_told_to() {
         assert_eq!(token.given_up(at(3600)), (!is_patient).then_some(TokenExpired));
     }
 }
+
+#[test]
+fn a_wait_for_a_token_is_not_called_an_expiry_since_any_refusal_begins_one() {
+    let mut token = renewed(&["for.another.title"]);
+    refuse(&mut token, NotEntitled);
+    assert!(token.is_awaited() && !crate::Wait::Token.to_string().contains("expired"));
+}
