@@ -13,6 +13,8 @@ The console is also told more. A record keeps its branch when a build is asked f
 **What failed.** The first version took the digits of `ps5` and `win64` for a version. So `ps5-20917` replaced `ps5-10442`, and `kestrel-10467-win64` was another product than `kestrel-10442-win64`. A doubtful version now counts only if the rest of the names is the same.
 The tester of players also had `ue5.3-falcon-1.0` replace `ue5.3-kestrel-1.0`, and was refused updates from `beta` to `rc` and to a commit that has only digits. Other words after a version now count against it, a stage of a release does not, and one of two commits may look like a number. If both do, as about one pair in 120 will, the update needs half of the bytes.
 
+The same tester had a folder of 0.5 refuse its own branch, when no patch named its build. Such a folder again takes a branch's build that has its layout and a piece of it, though that may be another game's. By name it is still refused, since the caller can add `--replace`.
+
 **What is left.** Two games that are mostly one engine, with names like `sku-10442` and `sku-20917`, give just the inputs of builds 10442 and 10467 of one game. To refuse them would stop every small update of a studio that numbers its builds so, and no build of 0.5 declares anything. That stays a known issue.
 
 **Cost.** If names have no version, an update by name that changes over half of the game needs `--from`, a branch or `--replace`. The build in `hostile.rs` relied on the guess, and is now called `v1`.

@@ -89,6 +89,10 @@ pub fn are_versions(
         _ if follows && !could_be_linked_by_name(old_names, new_names) => {
             kept >= MOST || has_same_layout
         }
+        // To refuse would strand every player whose branch and build 0.5 did not record.
+        Said::Nothing if old_names.build.is_none() && new_names.branch.is_some() => {
+            kept >= MOST || has_same_layout && shares_pieces
+        }
         Said::Nothing => kept >= MOST,
         Said::TwoProducts => kept >= NEARLY_ALL,
     }

@@ -66,6 +66,7 @@ fn a_folder_of_0_5_is_not_given_up_to_another_game_for_its_layout_and_a_few_byte
         ("sku-10442", "sku-20917", 1, "", false),
         ("sku-10442", "sku-20917", 1, "sku-20917-live", false),
         ("kestrel-1.0", "kestrel-1.1", 1, "", true),
+        ("kestrel-1.0", "kestrel-1.1", 0, "kestrel-live", true),
         ("kestrel-10442", "kestrel-10467", 1, "kestrel-live", true),
     ] {
         let studio = Studio::with_names(&[(old, &game), (new, &other)], patches, None);
@@ -75,6 +76,19 @@ fn a_folder_of_0_5_is_not_given_up_to_another_game_for_its_layout_and_a_few_byte
         let outcome = player.try_get(&studio, 1);
         assert_eq!(&player.tree(), if is_version { &other } else { &game }, "{new}: {outcome:?}");
     }
+}
+
+/// A known issue. The folder's own branch would give just the same inputs.
+#[test]
+#[should_panic(expected = "the game was replaced")]
+fn a_folder_of_0_5_with_no_name_refuses_the_branch_of_another_game_of_its_engine() {
+    let engine = Tree::of(&[("engine", 90_000)]);
+    let [game, other] = [1, 2].map(|seed| engine.clone().file("main.pak", noise(seed, MIB)));
+    let studio = Studio::with_names(&[("kestrel-1.0", &game), ("hawk-1.0", &other)], 0, None);
+    let mut player = Player::with(&studio, 0);
+    player.disk.set_record(&old_record(&studio, 0, |head| head.1 = None)).unwrap();
+    player.request.branch = "hawk-live".parse().ok();
+    assert!(player.try_get(&studio, 1).is_err(), "the game was replaced");
 }
 
 #[test]
