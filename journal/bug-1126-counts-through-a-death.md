@@ -28,7 +28,8 @@ The bytes of a console's first report after a move, and the time of a completion
 
 **What stays open.**
 
-- A console that has left without a word is shown as downloading at both edges, until the old one gives it up. The new edge's question could end that sooner, but not at once.
+- A console that has left without a word is shown as downloading at both edges, until the old one gives it up. One that has yet to notice its edge's silence is shown at neither.
+  We built a rule by which the new edge's question ends the old one's count, and took it out again. With 40 consoles and an edge paused for 22 s, `status` never showed over 40 with or without it, and showed too few for about 6 s either way.
 - The old error returns if an edge and its witness die together, or if either of them or the console runs 0.5. A power cut of the whole fleet loses the last second.
 - A download is not counted if no edge takes its last report within 8 s, since the console must be free to exit.
 
