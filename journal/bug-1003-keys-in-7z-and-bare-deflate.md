@@ -6,7 +6,9 @@
 
 **Cause.** The search had no reader for 7z, and opened a stream only at a magic number.
 
-**Fix.** It opens 7z at any offset with `sevenz-rust2`. It also looks at each offset that no other decoder has read for the start of a deflate block: one whose own code is complete, or one that starts as text in the fixed code. An archive that can't be opened is still published, since games ship encrypted ones.
+**Fix.** It opens 7z at any offset with `sevenz-rust2`. It also looks at each offset that no other decoder has read for the start of a deflate block whose own code is complete. Small files have the fixed code, so there it looks for the bits of a key's marks, and decodes from each offset just before. An archive that can't be opened is still published, since games ship encrypted ones.
+
+**What failed.** The first version took any block that began as text in the fixed code for a start. A new tester hung it for a minute with a tile map of 128 KiB, which decodes so at nearly every offset, and then again in each layer. It also missed DER, and skipped the start of a stream that followed one with no checksum. `only_a_real_block_with_its_own_codes_is_a_start` and `a_key_is_found_in_a_small_bare_stream_and_after_a_stream_with_no_checksum` guard those.
 
 **Cost.** On one core of a busy machine, a development build took 2.6 s of user time for 256 MiB of random bytes. The old one took 0.8 s for 1 GiB, so this is about 13 times as much. The new part runs on all cores. A first version with no tables took nearly twice as long.
 

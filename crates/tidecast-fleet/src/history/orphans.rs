@@ -40,7 +40,10 @@ impl Chain {
                 |seen, added| move |edit| (Stamp { seen, id: id.wrapping_add(added) }, edit);
             let restriction =
                 verdict.restriction().and_then(|it| self.state().still_restricted(it));
-            restrictions.extend(restriction.map(stamped(before_bans, RESTRICTION)));
+            // A map grants too, so it yields to any other that has been set since the fork.
+            let seen =
+                if matches!(restriction, Some(Edit::SetNetwork(_))) { fork } else { before_bans };
+            restrictions.extend(restriction.map(stamped(seen, RESTRICTION)));
             // One that was only reinstated is older than its group.
             let group =
                 own.iter().rfind(|it| it.0.slot < slot && matches!(verdict, Verdict::Made(_)));

@@ -99,7 +99,9 @@ impl Stream<'_> {
         let (mut starts, mut from) = (Vec::new(), offset);
         for range in known.into_iter().chain(Some(end..end)) {
             let gap = [from, range.start].map(|at| (at.clamp(offset, end) - offset) as usize);
-            starts.extend(bare_deflate::starts(bytes, gap[0]..gap[1]));
+            let gap = gap[0]..gap[1].max(gap[0]);
+            starts.extend(bare_deflate::starts(bytes, gap.clone()));
+            bare_deflate::small_files(bytes, gap).for_each(|it| self.search.note(&it, self.path));
             from = from.max(range.end);
         }
         self.open_each(Form::BareDeflate, starts.into_iter(), (bytes, offset), unpacked)
@@ -121,40 +123,33 @@ impl Stream<'_> {
             } else if at < until {
                 continue;
             }
-            let (is_true, length) = match self.layer {
-                0 => {
-                    self.open(form, head, BufReader::new(Tail::of(File::open(self.path)?, at)?))?
-                }
-                _ => self.open(form, head, Cursor::new(head))?,
+            let length = match self.layer {
+                0 => self.open(form, head, BufReader::new(Tail::of(File::open(self.path)?, at)?)),
+                _ => self.open(form, head, Cursor::new(head)),
             };
-            false_starts += usize::from(!is_true);
-            // A false start may have read over a true one, but not for long.
-            if is_true || length > CHUNK_BYTES {
-                until = at + length;
-                unpacked.push((form, at..until));
+            // A false start may have read over a true one.
+            match length {
+                Ok(length) => {
+                    until = at + length;
+                    unpacked.push((form, at..until));
+                }
+                Err(_) => false_starts += 1,
             }
         }
         Ok(())
     }
 
-    /// Searches what `packed` holds, which begins with `head`. Returns whether it ended well, and where.
+    /// Searches what `packed` holds, which begins with `head`. Returns where it ended, if it ended well.
     fn open(
         &mut self,
         form: Form,
         head: &[u8],
         mut packed: impl BufRead + Seek,
-    ) -> io::Result<(bool, u64)> {
+    ) -> io::Result<u64> {
         let most = if self.layer == 0 { u64::MAX } else { OF_AN_INNER_LAYER };
         let mut inner = Stream { search: self.search, path: self.path, layer: self.layer + 1 };
-        let outcome =
-            unpack(form, head, &mut packed, &mut |plain| inner.read(&mut plain.take(most)));
-        // An archive's entries may be in forms that only the other decoders know.
-        let length = if form == Form::SevenZip && outcome.is_err() {
-            0
-        } else {
-            packed.stream_position()?
-        };
-        Ok((outcome.is_ok(), length))
+        unpack(form, head, &mut packed, &mut |plain| inner.read(&mut plain.take(most)))?;
+        packed.stream_position()
     }
 }
 

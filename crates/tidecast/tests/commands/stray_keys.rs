@@ -126,6 +126,21 @@ fn a_key_is_found_in_compressed_data_that_has_no_header() {
 }
 
 #[test]
+fn a_key_is_found_in_a_small_bare_stream_and_after_a_stream_with_no_checksum() {
+    let (work, _up) = Workdir::with_fleet();
+    let start = "import base64, random, zlib; pem = open('fleet/admin.key', 'rb').read()";
+    for pack in [
+        "zlib.compress(base64.b64decode(b''.join(pem.splitlines()[1:-1])))[2:-4]",
+        "zlib.compress(len(pem).to_bytes(4, 'little') + pem)[2:-4]",
+        "zlib.compress(random.Random(1).randbytes(1500000))[:-4] + zlib.compress(pem)[:-4]",
+    ] {
+        let script = format!("{start}; open('pack', 'wb').write(bytes(64) + {pack} + bytes(64))");
+        work.tool("python3", &["-c", &script]);
+        work.refuse("publish --fleet fleet pack --name pack --unchecked", OURS);
+    }
+}
+
+#[test]
 fn a_key_is_found_in_a_7z_archive_and_a_damaged_one_is_published() {
     let (work, _up) = Workdir::with_fleet();
     let key = std::fs::read(work.path("fleet/admin.key")).unwrap().repeat(9);

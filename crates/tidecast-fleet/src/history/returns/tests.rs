@@ -199,6 +199,18 @@ fn a_lost_map_drops_and_narrows_relays_again_unless_a_later_one_is_set() {
     assert_eq!(relays_prefixes(&replaced), [None; 3]);
 }
 
+#[test]
+fn a_lost_map_yields_to_another_though_the_order_of_their_histories_is_in_doubt() {
+    let mut history = History::new();
+    history.ask(map(&[None]), false);
+    let lost: fn(&mut History) -> &mut History = |it| {
+        it.0.push(it.0.seal_next(Body::Start(Default::default()), [0; 12])).unwrap();
+        it.ask(map(&[None]), false)
+    };
+    let merged = history.merged(lost, |it| it.ask(map(&[None; 2]), false));
+    assert_eq!(relays_prefixes(&merged), [None; 2]);
+}
+
 /// A known issue.
 #[test]
 #[should_panic(expected = "it is held again")]
