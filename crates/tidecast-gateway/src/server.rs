@@ -185,7 +185,9 @@ impl Gateway {
         let credentials = self.token_source.credentials(&self.names, &name, &head.headers).await;
         let credentials = Arc::new(credentials);
         let client = (ends.client.ip(), head.headers.get(hyper::header::USER_AGENT).cloned());
-        if let Some(offset) = selection::first_offset(&head.headers) {
+        if head.method == Method::GET
+            && let Some(offset) = selection::first_offset(&head.headers)
+        {
             let now = tidecast_net::now();
             self.names.change_tokens(|all| {
                 let accesses = credentials.accesses.iter().cloned();

@@ -143,6 +143,7 @@ fn a_client_that_pauses_keeps_its_grace_though_its_twin_has_finished() {
     let get = |range| gateway.request("game", &["-r", range, "-H", &short]).status;
     assert_eq!([get("0-999"), get("0-")], [206, 206]);
     wait_for("the expiry", || gateway.request("game", &["--head", "-H", &short]).status == 403);
+    assert_eq!(gateway.request("game", &["--head", "-r", "1-1", "-H", &short]).status, 403);
     assert_eq!([get("0-"), get("1000-")], [403, 206]);
 }
 
