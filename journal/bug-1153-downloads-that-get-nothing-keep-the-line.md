@@ -10,6 +10,8 @@
 
 **What was rejected.** A longer time behind for each other download. After an outage, the most urgent of a hundred titles would then wait for half an hour.
 
+**What failed.** At first a download counted as put off only while it was connected. The tester of players found that over eight of them end each other's connections, and then claimed the line again. It now counts so until it is offered its title.
+
 **Cost.** A download whose storage took over 20 s for one write may get the line back 20 s after that ends.
 
 **Tests.** `downloads_that_get_nothing_do_not_keep_the_line_between_them` and `a_download_whose_storage_hangs_leaves_the_line_to_the_others`.

@@ -91,6 +91,8 @@ pub struct DownloadState {
     unicast_before: u64,
     /// Set while its edge holds the connection for a title that is not released.
     release_wait: Option<ReleaseWait>,
+    /// Whether it was told to wait since its last offer, on this connection or an earlier one.
+    is_put_off: bool,
     announce: Option<frame::Announce>,
     /// The address family of the last edge to serve it, and so of its channels' groups.
     is_ipv6: bool,
@@ -141,6 +143,7 @@ impl DownloadState {
             connection: None,
             unicast_before: 0,
             release_wait: None,
+            is_put_off: false,
             announce: None,
             is_ipv6: false,
             home_edge: None,
@@ -360,6 +363,7 @@ impl DownloadState {
             }
             (Message::Own(Notice::Offer(offer)), None) => {
                 self.end_release_wait(now);
+                self.is_put_off = false;
                 return self.offered(now, offer);
             }
             // A channel status may follow the offer before the application has answered that.

@@ -9,8 +9,9 @@ use crate::outbox::Command;
 use crate::release::ReleaseWait;
 
 impl DownloadState {
-    pub(crate) fn awaits_release(&self) -> bool {
-        self.release_wait.is_some()
+    /// Whether it has been told to wait for its title, and has not been offered that since.
+    pub fn awaits_release(&self) -> bool {
+        self.is_put_off
     }
 
     /// Whether its edge has named a time that is still to come. No other edge's word replaces that.
@@ -21,6 +22,7 @@ impl DownloadState {
     pub(super) fn wait_for(&mut self, now: Time, release: Option<Release>) {
         let wait = self.release_wait.insert(ReleaseWait::new(now, release, &mut self.reporter.rng));
         let reason = wait.reason();
+        self.is_put_off = true;
         if let Some(Release { at, left }) = release {
             self.outbox.event(Event::Release { at, left });
         }

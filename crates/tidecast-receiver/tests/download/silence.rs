@@ -109,6 +109,16 @@ fn silence_counts_from_the_release_time() {
 }
 
 #[test]
+fn a_title_is_awaited_until_it_is_offered_whatever_becomes_of_the_connection() {
+    let mut download = Console::told(settings(), Notice::Wait(None)).download;
+    download.disconnected();
+    download.connected(at(100));
+    assert!(download.awaits_release());
+    download.hear_edge(at(200), Message::Own(Notice::Offer(offer().into()))).unwrap();
+    assert!(!download.awaits_release());
+}
+
+#[test]
 fn an_early_release_ends_the_wait_that_the_edge_named() {
     let release = Release { at: 0, left: Duration::from_secs(3600) };
     let mut console = Console::told(settings(), Notice::Wait(Some(release)));
