@@ -11,9 +11,13 @@
 | Once a clone existed, every edge had 3 s for every change, and no such ban was checked | A change binds the copy that made it at once. A confirmed ban binds the other when its command returns ([bug 1030](bug-1030-ban-at-a-clone.md)). |
 | Once a clone or a hidden image existed, no lockout was checked | All are. |
 | A clone or an image could use a key of any age, for the rest of the run | Only an image that no clock gives away, and for 13 s, by when its next mark has shown it. |
+| A ban was not checked if any disk was harmed while its command ran | It is, by the same rule. |
+| Runs with clones drew no crash, pause or partition | They draw all three, which found [bug 1039](bug-1039-paused-voters-served-as-they-woke.md). |
 | Any machine that woke had 2 s, and so had its followers | See [bug 1031](bug-1031-misled-by-a-leader-that-wakes.md). |
 | `continue-without` excused every ban that was not confirmed | It excuses none ([bug 1032](bug-1032-ban-lapses-with-its-voters.md)). |
 
 **Cause.** Each excuse was written for a whole run, where its reason held for one machine or one ban.
 
 **Test.** The seeds themselves, and the three planted breaches that those entries name.
+
+A healed fleet still gets 26 s to serve. Of 6,000 seeds, 27 took over 10 s, and all of those had clones, whose founders back off.

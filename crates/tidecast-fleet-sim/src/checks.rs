@@ -1,6 +1,5 @@
 //! The fleet's promises, checked against what every edge would do for a console.
 
-use std::cell::LazyCell;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -75,6 +74,30 @@ struct Ban {
     entry: Place,
 }
 
+impl Ban {
+    /// Whether it is confirmed, or every quorum has a machine that `counts` and has it on disk.
+    fn is_safe(
+        &self,
+        history: &[Place],
+        counts: impl Fn(&Machine) -> bool,
+        cluster: &Cluster,
+    ) -> bool {
+        if history.get(self.entry.slot as usize - 1) == Some(&self.entry) {
+            return true;
+        }
+        let indexes = 0..cluster.machines.len();
+        let copies =
+            Vec::from_iter(indexes.map(|index| cluster.node_from_disk(index).chain().clone()));
+        let lacks = |edge| {
+            let mut all = cluster.machines.iter().zip(&copies);
+            all.any(|(it, copy)| it.edge == edge && !(counts(it) && copy.contains(self.entry)))
+        };
+        let is_lost =
+            |chain: &Chain| chain.head().slot > 0 && chain.state().members.voters.is_quorum(lacks);
+        !copies.iter().chain([&cluster.archived()]).any(is_lost)
+    }
+}
+
 /// It binds the fleet that made it at once.
 #[derive(Clone, Copy)]
 struct Promise {
@@ -140,21 +163,15 @@ impl Checks {
 
     /// After harm to disks, voters that all lack a ban which is not confirmed may start without it.
     pub fn excuse_bans_that_a_quorum_lacks(&mut self, cluster: &Cluster) {
-        let copies = LazyCell::new(|| {
-            let indexes = 0..cluster.machines.len();
-            Vec::from_iter(indexes.map(|index| cluster.node_from_disk(index).chain().clone()))
-        });
-        self.bans.retain(|_, Ban { entry, .. }| {
-            let lacks = |edge| {
-                let mut all = cluster.machines.iter().zip(&*copies);
-                all.any(|(machine, copy)| machine.edge == edge && !copy.contains(*entry))
-            };
-            let is_lost = |chain: &Chain| {
-                chain.head().slot > 0 && chain.state().members.voters.is_quorum(lacks)
-            };
-            self.history.get(entry.slot as usize - 1) == Some(entry)
-                || !copies.iter().chain([&cluster.archived()]).any(is_lost)
-        });
+        let history = &self.history;
+        self.bans.retain(|_, ban| ban.is_safe(history, |_| true, cluster));
+    }
+
+    /// The same for a ban whose answer was on its way. `continue-without` may have read the folder before that came.
+    pub fn excuse_if_overtaken_by_harm(&mut self, access: &Access, cluster: &Cluster) {
+        let counts = |machine: &Machine| cluster.now >= machine.off_until;
+        let history = &self.history;
+        self.bans.retain(|it, ban| it != access || ban.is_safe(history, counts, cluster));
     }
 
     pub fn look(&mut self, cluster: &Cluster) -> Result<(), Breach> {

@@ -94,7 +94,17 @@ impl Kind {
         ];
         let own: &[Fault] = match self {
             Self::Gentle => return gentle.into(),
-            Self::Clones => return vec![HiddenRollback, CloneFleet, SlowDisks],
+            Self::Clones => {
+                return vec![
+                    HiddenRollback,
+                    CloneFleet,
+                    CloneFleet,
+                    SlowDisks,
+                    Crash,
+                    Pause,
+                    Partition,
+                ];
+            }
             Self::Crashes => &[PowerCut, AddEdge, RemoveEdge],
             Self::HarmedDisks => &[
                 EmptyDisks,

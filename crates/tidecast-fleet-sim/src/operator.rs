@@ -107,11 +107,13 @@ impl Operators {
         if command.is_ban
             && outcome.standing >= Standing::InForce
             && self.lifted_at.get(&command.access).is_none_or(|at| *at < command.began)
-            && (is_confirmed || self.harmed_at < Some(command.began))
             && let Some(entry) =
                 cluster.machines[index].running().and_then(|it| it.chain().place(slot))
         {
             checks.promise_ban(command.access.clone(), entry, outcome, index, cluster);
+            if self.harmed_at >= Some(command.began) {
+                checks.excuse_if_overtaken_by_harm(&command.access, cluster);
+            }
         }
     }
 }

@@ -130,15 +130,14 @@ impl Cluster {
     /// Runs a copy of every machine, on a network of their own from which they reach the same archive.
     pub fn clone_fleet(&mut self) {
         for index in 0..self.machines.len() {
-            let image = self.image(index);
+            // The clock of a machine runs on while its process is paused.
+            let image = Machine { paused_at: Some(self.now), ..self.machines[index].clone() };
             self.machines.push(Machine { fleet: image.fleet + 1, process: None, ..image.clone() });
             self.restore(self.machines.len() - 1, &image, false);
             // It has missed no more than its original.
             let clone = self.machines.last_mut().expect("it was just added");
-            if image.paused_at == Some(self.now) {
-                (clone.woke_at, clone.unaware_until) = (image.woke_at, image.unaware_until);
-                clone.replays_from = image.replays_from;
-            }
+            (clone.woke_at, clone.unaware_until) = (image.woke_at, image.unaware_until);
+            clone.replays_from = image.replays_from;
         }
     }
 }

@@ -161,6 +161,33 @@ fn no_edge_serves_a_title_once_its_withdrawal_at_a_clone_has_returned() {
 }
 
 #[test]
+fn voters_that_were_only_paused_when_the_rest_went_on_serve_nobody_as_they_wake() {
+    let serves = |seed, broken| {
+        let mut fleet = fleet_of(seed, (0..3).map(edge));
+        fleet.broken = broken;
+        fleet.set_archive_up(seed % 2 == 0);
+        fleet.run_for(s(30.0));
+        let [leader, other, left] = fleet.roles();
+        [leader, other].into_iter().for_each(|index| fleet.pause(index));
+        fleet.set_archive_up(true);
+        fleet.isolate(&[left]);
+        fleet.run_for(s(3.0));
+        let call = fleet.continue_without(left, [leader, other].map(|it| EdgeId(it as u16)).into());
+        fleet.wait(call).unwrap();
+        fleet.confirm(revoke("thief"));
+        fleet.archive_latency = s(0.5);
+        [leader, other].into_iter().for_each(|index| fleet.resume(index));
+        fleet.run_until(s(10.0), |it| {
+            it.running().any(|index| {
+                it.machines[index].is_current(it.now) && !it.is_revoked(index, "thief")
+            })
+        })
+    };
+    assert_eq!((0..20).find(|seed| serves(*seed, None)), None);
+    assert!((0..20).any(|seed| serves(seed, Some(Rule::RecheckAfterStall))));
+}
+
+#[test]
 fn only_a_change_that_takes_something_away_waits_for_clones() {
     let mut fleet = fleet(3);
     let title = || "patch".parse().unwrap();
@@ -217,7 +244,17 @@ fn a_fleet_goes_on_serving_beside_its_clones() {
     fleet.holds_for(60.0, |it| it.serves(0));
 }
 
-/// A known issue. A real start from NFS 100 ms away took 15 s, which is about 2 s for each call.
+#[test]
+fn a_start_waits_for_only_four_calls_in_a_row_once_it_has_listened() {
+    for seed in 0..10 {
+        let mut fleet = fleet_of(seed, (0..3).map(edge));
+        fleet.archive_latency = s(2.0);
+        (0..3).for_each(|index| fleet.restart(index));
+        assert!(fleet.run_until(s(LISTENS + 4.0 * 2.0 + 0.5), Cluster::is_settled), "seed {seed}");
+    }
+}
+
+/// A known issue. A real call to NFS 100 ms away takes about 2 s.
 #[test]
 #[should_panic(expected = "the start takes too long")]
 fn a_fleet_serves_10_s_after_a_power_cut_with_calls_as_slow_as_distant_nfs() {

@@ -17,6 +17,10 @@ const LOOK_EVERY: Duration = Duration::from_millis(500);
 /// A clone of the fleet has stopped so long after an entry was confirmed, if its archive answers promptly. Its leader
 /// finds the entry within a second, and an edge that misses the leader's word stays current for two more.
 pub const CLONES_STOP_WITHIN: Duration = CURRENT_FOR.saturating_add(LOOK_EVERY.saturating_mul(2));
+/// A shorter gap between a node's turns still lets it find an entry in that time.
+const STALL: Duration = Duration::from_millis(1500);
+/// How long consoles wait for the read that follows a longer one. The archive may hang.
+const RECHECK_WAIT: Duration = Duration::from_secs(3);
 /// A group that has yet to serve makes no look between its writes for this long, so that they wait for none.
 const STARTS_WITHIN: Duration = Duration::from_secs(4);
 /// How long a leader that gets nothing confirmed keeps the lead. The others have tried their archives by then.
@@ -25,6 +29,34 @@ const PATIENCE: Duration = Duration::from_secs(7);
 const STORED_TOGETHER: u64 = 16;
 
 impl Node {
+    /// Another group may have gone on while this one stood still, so its leader reads the archive before it serves.
+    pub(super) fn recheck_after_stall(&mut self, host: &dyn Host) {
+        let (now, is_current) = (host.now(), self.timing().is_current(host.now()));
+        let archive = &mut self.archive;
+        let has_just_stalled = archive.turned_at.replace(now).is_some_and(|at| now - at > STALL);
+        archive.has_stalled = has_just_stalled || archive.has_stalled && !is_current;
+        if self.leader.is_some()
+            && self.member.as_ref().is_some_and(|member| member.applied.serves)
+            && std::mem::take(&mut archive.has_stalled)
+            && !host.breaks(Rule::RecheckAfterStall)
+        {
+            archive.forget();
+            archive.suspect(self.chain.head().slot);
+            archive.rechecked_at = Some(now);
+        }
+    }
+
+    /// The stall may also have come within this turn. A fault from before it says nothing of the archive now.
+    pub(super) fn awaits_recheck(&self, now: Time) -> bool {
+        let archive = &self.archive;
+        let has_failed = archive.fault.is_some() && archive.last_ended >= archive.rechecked_at;
+        archive.has_stalled
+            || !within(archive.turned_at, STALL, now)
+            || within(archive.rechecked_at, RECHECK_WAIT, now)
+                && archive.suspect.is_some()
+                && !has_failed
+    }
+
     /// The last slot that the leader has stored, and that most voters have found in their own archives.
     pub(super) fn confirmable(&self, host: &dyn Host) -> u64 {
         let Some(leader) = &self.leader else { return 0 };
@@ -71,9 +103,11 @@ impl Node {
             let job = Job::Write { after: self.chain.place(after)?, entries, may_batch: false };
             return Some((Purpose::Store(group, last), job));
         }
+        // The other voters' reads take as long as its own requests.
+        let took = self.archive.last_took();
         let is_starting = !member.applied.serves
-            && host.now() - member.entered < STARTS_WITHIN
-            && within(self.archive.answered_at, LOOK_EVERY, host.now());
+            && host.now() - member.entered < STARTS_WITHIN.max(4 * took)
+            && within(self.archive.answered_at, LOOK_EVERY.max(2 * took), host.now());
         if is_starting || host.now() < archiver.look_at || host.breaks(Rule::WatchNextSlot) {
             return None;
         }

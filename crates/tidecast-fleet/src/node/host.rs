@@ -126,6 +126,8 @@ pub enum Rule {
     WaitForStragglers,
     /// A ban's command waits until any clone of the fleet has stopped.
     OutlastClones,
+    /// A leader that has stood still reads the archive before it serves again.
+    RecheckAfterStall,
     /// A reading of the time counts only once a second has shown that its leader had not just woken.
     ReadTwice,
     /// Edges that go on without others first take the entries that only the operator's folder has.

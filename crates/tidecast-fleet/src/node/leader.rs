@@ -189,7 +189,11 @@ impl Node {
     }
 
     fn answer_reads(&mut self, host: &mut dyn Host) {
+        if self.awaits_recheck(host.now()) {
+            return;
+        }
         while let (Some(member), Some(leader)) = (&self.member, &mut self.leader)
+            && leader.doubt.is_none()
             && member.applied.version.term == member.term
             && !leader.timekeeping.is_unproven
             && let Some(read) = leader.reads.pop_front_if(|read| read.round <= leader.borne_out)
@@ -275,7 +279,13 @@ impl Node {
     fn stand_down_if_stuck(&mut self, host: &mut dyn Host) {
         let (Some(member), Some(leader)) = (&mut self.member, &self.leader) else { return };
         let (now, bytes) = (host.now(), member.accepted.entry.as_ref().map_or(0, |it| it.len()));
-        let pause = if now - leader.answered_at > QUORUM_TIMEOUT {
+        // A founder's voters answer only once they have read its `Start`.
+        let reading = if member.applied.version.term == 0 {
+            2 * self.archive.last_took()
+        } else {
+            Duration::ZERO
+        };
+        let pause = if now - leader.answered_at > QUORUM_TIMEOUT.max(reading) {
             jitter(host, BALLOT_TIMEOUT_MS)
         } else if member.applied.version < member.accepted.agreed.version
             && now - leader.proposed_at > COMMIT_TIMEOUT + SLOWEST_BYTE * bytes as u32

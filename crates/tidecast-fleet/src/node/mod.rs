@@ -110,6 +110,7 @@ impl Node {
     pub fn handle(&mut self, input: Input, host: &mut dyn Host) {
         let input = self.unwrapped(input, host.now());
         let host = &mut self.routed(host);
+        self.recheck_after_stall(host);
         match input {
             Input::Tick => {}
             Input::Clock(from, _) if self.shuns(from) => return,

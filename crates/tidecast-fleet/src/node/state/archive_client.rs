@@ -44,6 +44,12 @@ pub struct ArchiveClient {
     pub last_ended: Option<Time>,
     /// The latest entry that this edge has itself found there.
     pub found: Place,
+    /// When the node last took an input.
+    pub turned_at: Option<Time>,
+    /// Whether the node has stood still, and has been neither current nor a leader since.
+    pub has_stalled: bool,
+    /// When it last asked for a read because of that.
+    pub rechecked_at: Option<Time>,
 }
 
 #[derive(Clone)]
@@ -118,6 +124,11 @@ impl ArchiveClient {
     pub fn has_just_answered_as(&self, archive: ArchiveId, now: Time) -> bool {
         self.named == archive
             && self.answered_at.is_some_and(|at| now - at < 2 * (at - self.asked_at))
+    }
+
+    /// How long the last request took, if it has ended as expected. A longer time may have been a pause.
+    pub fn last_took(&self) -> Duration {
+        self.answered_at.map_or(Duration::ZERO, |at| at - self.asked_at).min(READ_LASTS)
     }
 
     pub fn suspect(&mut self, slot: u64) {
