@@ -10,7 +10,7 @@
 
 **What failed.** The first version took any block that began as text in the fixed code for a start. A new tester hung it for a minute with a tile map of 128 KiB, which decodes so at nearly every offset, and then again in each layer. It also missed DER, and skipped the start of a stream that followed one with no checksum. `only_a_real_block_with_its_own_codes_is_a_start` and `a_key_is_found_in_a_small_bare_stream_and_after_a_stream_with_no_checksum` guard those.
 
-**Cost.** On one core of a busy machine, a development build took 2.6 s of user time for 256 MiB of random bytes. The old one took 0.8 s for 1 GiB, so this is about 13 times as much. The new part runs on all cores. A first version with no tables took nearly twice as long.
+**Cost.** On one core of a busy machine, a development build searched 256 MiB of random bytes in 3.5 s of user time, where it took 0.3 s. Libraries took 3.5 s and 0.4 s. That is one run of each. The search for complete codes runs on all cores.
 
 **Still open.** Other forms without a header can't all be tried. Oodle is secret, and bare LZMA needs settings that the stream lacks, so to the search they are like encryption. Refusing all data that looks random would refuse nearly every game.
 

@@ -254,8 +254,9 @@ impl State {
     }
 
     /// Whether a branch's last move was a rollback that came after this slot.
-    pub fn has_rolled_back_since(&self, branch: &Name, slot: u64) -> bool {
+    pub fn has_rolled_back_since(&self, branch: &Name, slot: u64, now: u64) -> bool {
         self.rollbacks.get(branch).is_some_and(|it| *it > slot)
+            && !self.catalogue.branches.get(branch).is_some_and(|it| it.has_moved_on(now))
     }
 
     fn loses_by(&self, edit: &Edit) -> bool {
@@ -278,6 +279,9 @@ impl State {
         }
         if let Some(to) = branch.as_ref().and_then(|it| it.last_move()) {
             self.targets.insert_cow((name.clone(), to.build), (slot, to.at));
+        }
+        if old.has_moved_on(*now) {
+            self.rollbacks.remove_cow(name);
         }
         match branch.as_ref().and_then(|new| new.current(*now)) {
             Some(build) if old.current(*now) == Some(build) => {}

@@ -57,6 +57,11 @@ impl Branch {
         self.next.as_ref().filter(|next| now < next.at)
     }
 
+    /// Whether a move that was set for later has taken it to a build that it did not have.
+    pub fn has_moved_on(&self, now: u64) -> bool {
+        self.next.as_ref().is_some_and(|next| next.at <= now && !self.builds.contains(&next.build))
+    }
+
     /// When it names `build`: now, at its coming move, or never.
     pub fn arrival(&self, build: &Name, now: u64) -> Option<u64> {
         match self.current(now) == Some(build) {

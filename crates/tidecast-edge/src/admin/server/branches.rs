@@ -21,7 +21,8 @@ impl Server {
         };
         branches.retain(|name, _| name.as_str().starts_with(prefix));
         let (state, confirmed) = (self.fleet.committed(), self.fleet.status().confirmed);
-        let rolling_back = branches.keys().filter(|it| state.has_rolled_back_since(it, confirmed));
+        let rolling_back =
+            branches.keys().filter(|it| state.has_rolled_back_since(it, confirmed, now));
         Branches {
             rolling_back: rolling_back.cloned().collect(),
             branches: branches.into_iter().map(|(name, it)| (name, it.settled(now))).collect(),

@@ -60,7 +60,23 @@ fn a_move_to_a_build_that_a_timed_rollback_has_left_is_no_rollback() {
     (fleet.is_archive_down, fleet.now) = (true, SOON);
     fleet.set("live", "bad", 0);
     assert_eq!(fleet.live(SOON), "old");
-    assert!(!fleet.committed.has_rolled_back_since(&name("live"), 0));
+    assert!(!fleet.committed.has_rolled_back_since(&name("live"), 0, SOON));
+}
+
+#[test]
+fn a_rollback_is_no_longer_the_last_move_once_a_later_one_has_come() {
+    let mut fleet = Fleet::new();
+    fleet.publish("bad", &[1], None);
+    fleet.publish("new", &[1], Some(HELD));
+    fleet.set("live", "bad", 0);
+    fleet.is_archive_down = true;
+    fleet.set("live", "old", 0);
+    fleet.set("live", "new", SOON);
+    let is_last = |fleet: &Fleet, now| fleet.committed.has_rolled_back_since(&name("live"), 0, now);
+    assert_eq!([NOW, SOON].map(|now| is_last(&fleet, now)), [true, false]);
+    fleet.now = SOON;
+    fleet.set("live", "bad", TOMORROW);
+    assert!(!is_last(&fleet, SOON));
 }
 
 #[test]

@@ -84,7 +84,7 @@ fn a_scheduled_move_keeps_a_rollback_that_waits_for_the_archive() {
     fleet.is_archive_down = true;
     fleet.set("live", "old", 0);
     fleet.set("live", "new", TOMORROW);
-    assert!(fleet.committed.has_rolled_back_since(&name("live"), fleet.slot - 2));
+    assert!(fleet.committed.has_rolled_back_since(&name("live"), fleet.slot - 2, NOW));
     fleet.confirm();
     assert_eq!([fleet.live(NOW), fleet.live(TOMORROW)], ["old", "new"]);
 }
