@@ -169,3 +169,14 @@ fn a_crowd_sends_no_burst_when_its_link_returns() {
     println!("{peaks:.2?}");
     assert!(peaks.iter().all(|peak| *peak < 2.25), "{peaks:.2?}");
 }
+
+/// A known issue. A starved fleet leaves consoles queued, and a probe that no edge hears gets no refusal.
+#[test]
+#[should_panic(expected = "throttled: Silence")]
+fn consoles_that_queue_are_answered_while_the_edges_hear_only_a_part_of_them() {
+    let mut full = crowd(2, 120, 70);
+    full.limits.connections = 40;
+    run(&full, false).expect("only full");
+    let faults = during(&(20..60), Trouble::ThrottleEdges(12));
+    run(&Scenario { faults, ..full }, false).expect("throttled");
+}
