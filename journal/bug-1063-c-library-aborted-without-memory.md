@@ -10,7 +10,7 @@
 
 **What failed.** At first the halt lasted until the next download began, so the opening of its file, which comes before that, would have been cancelled. It now ends with the last running download.
 
-glibc aborts if it can't note a new thread's destructor. Hiding that call from Rust only moved the abort, since Rust keeps its own notes on threads in glibc's heap too. So a thread that seizes every freed byte, again and again, still ended 3 runs of 12. That stays a known issue. One that took all memory once, at a random moment, ended none of 60, and a limit that fell below the process's size ended none of 12.
+glibc aborts if it can't note a new thread's destructor. Hiding that call from Rust only moved the abort, since Rust keeps its own notes on threads in glibc's heap too. So a thread that seizes every freed byte, again and again, still ended 3 runs of 12. That stays a known issue. One that took all memory once, at a random moment, ended none of 60. Those runs missed [bug 1067](bug-1067-thread-started-with-no-memory.md), since they all began under a limit.
 
 **Cost.** 66 MiB of addresses, and one more dependency. Under a limit, channels need 304 MiB where they needed 240, and a download with just 128 MiB may stop where it had finished.
 

@@ -99,7 +99,7 @@ impl<'a> Application<'a> {
             let empty_batches = jobs.clone();
             self.wake = Arc::new(move || drop(empty_batches.send(Some(Vec::new()))));
             let mut queue = Queue { batch: Vec::new(), jobs, done };
-            let named = thread::Builder::new().name("network".into());
+            let named = crate::new_thread("network")?;
             let network =
                 named.spawn_scoped(scope, move || network(&mut queue)).map_err(crate::no_thread)?;
             let control = self.control;

@@ -1,8 +1,8 @@
 //! Ends a download's connection. A complete one first waits, on a thread of its own, to hear that
 //! the fleet has counted it.
 
+use std::io;
 use std::sync::{Condvar, Mutex, PoisonError};
-use std::{io, thread};
 
 use tidecast_net::{Socket, now};
 use tidecast_receiver::{Client, LAST_REPORT_PATIENCE};
@@ -27,7 +27,7 @@ pub(crate) fn close(client: Client, socket: Socket, streams: Streams) {
     let mut ending = Ending { client, socket, streams, _open: Open };
     if ending.client.is_reporting() {
         // With no thread to be had, the report has still gone once.
-        drop(thread::Builder::new().name("tidecast-report".into()).spawn(move || ending.report()));
+        drop(crate::new_thread("tidecast-report").and_then(|it| it.spawn(move || ending.report())));
     }
 }
 

@@ -78,7 +78,19 @@ fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
 /// The system's own words for it are "Resource temporarily unavailable".
 #[doc(hidden)]
 pub fn no_thread(cause: io::Error) -> io::Error {
+    if cause.kind() == io::ErrorKind::OutOfMemory {
+        return cause;
+    }
     io::Error::other(format!("can't start a thread, as under a limit on processes: {cause}"))
+}
+
+/// The way to start a thread. glibc ends the process if one finds no memory, and may have a stack for it even so.
+#[doc(hidden)]
+pub fn new_thread(name: &str) -> io::Result<std::thread::Builder> {
+    if halt::is_on() || !tidecast_wire::pages::has_room() {
+        return Err(io::Error::new(io::ErrorKind::OutOfMemory, "no memory is left for a thread"));
+    }
+    Ok(std::thread::Builder::new().name(name.into()))
 }
 
 /// The usual temporary folder may have no disk under it.

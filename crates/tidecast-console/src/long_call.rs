@@ -58,8 +58,7 @@ pub fn telling_while<T: Send>(
                 }
             };
             let work = move || call(sink, &mut pass_on);
-            let thread =
-                thread::Builder::new().name("sink".into()).spawn_scoped(scope, work).ok()?;
+            let thread = crate::new_thread("sink").ok()?.spawn_scoped(scope, work).ok()?;
             loop {
                 match told.recv_timeout(TELLING) {
                     Ok(event) => {

@@ -6,7 +6,6 @@
 
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::sync::mpsc::{self, Receiver, Sender};
-use std::thread;
 use std::time::Duration;
 
 use tidecast_net::{Network, Waker, has_route};
@@ -137,7 +136,7 @@ impl Resolver {
                 }
             };
             name.is_being_looked_up =
-                thread::Builder::new().name("tidecast-dns".into()).spawn(lookup).is_ok();
+                crate::new_thread("tidecast-dns").and_then(|it| it.spawn(lookup)).is_ok();
             self.lacks_thread = !name.is_being_looked_up;
         }
     }

@@ -2,11 +2,11 @@
 
 use std::collections::BTreeMap;
 use std::io::{self, BufRead, IoSlice, Write};
+use std::iter;
 use std::net::{SocketAddr, TcpStream};
 use std::os::fd::AsFd;
 use std::sync::mpsc::{self, Receiver, Sender, SyncSender, TryRecvError};
 use std::time::{Duration, Instant};
-use std::{iter, thread};
 
 use rustix::io::Errno;
 use rustix::net::sockopt::set_tcp_user_timeout;
@@ -102,7 +102,7 @@ impl Streams {
         let (own_waker, owners_waker) = (waker.clone(), self.waker.clone());
         let pump = Pump { sent: sent.1, own_waker, received: received.0, owners_waker };
         let failures = self.failures.0.clone();
-        thread::Builder::new().name("tidecast-https".into()).spawn(move || {
+        crate::new_thread("tidecast-https")?.spawn(move || {
             if let Err(error) = pump.run(to, tls) {
                 tracing::debug!(%to, %error, "an HTTPS connection has ended");
                 let _owner_has_gone = failures.send((to, error));

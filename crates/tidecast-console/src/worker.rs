@@ -106,7 +106,7 @@ impl Worker {
             buffers,
             cores: thread::available_parallelism().map_or(1, usize::from),
         };
-        let thread = thread::Builder::new().name("decode".into()).spawn(move || {
+        let thread = crate::new_thread("decode")?.spawn(move || {
             let wake = shift.wake.clone();
             // The channel has closed by the time of the wake, so a panic is noticed.
             let outcome = panic::catch_unwind(panic::AssertUnwindSafe(move || shift.run(&queue)));
@@ -314,8 +314,8 @@ impl Shift {
         let (own, others) = buffers.split_at_mut(BUFFER);
         thread::scope(|scope| {
             for buffer in others.chunks_mut(BUFFER).take(most_threads - 1) {
-                let named = thread::Builder::new().name("decode".into());
-                let _ = named.spawn_scoped(scope, || work(buffer));
+                let _ = crate::new_thread("decode")
+                    .and_then(|it| it.spawn_scoped(scope, || work(buffer)));
             }
             work(own);
         });

@@ -51,6 +51,11 @@ impl Pages {
     }
 }
 
+/// Whether the system has a little memory left to give.
+pub fn has_room() -> bool {
+    MmapMut::map_anon(HUGE_PAGE / 2).is_ok()
+}
+
 /// A part of some [`Pages`].
 pub struct Chunk {
     bytes: NonNull<[u8]>,

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """The C library ends its application, if the last bytes of memory go just as one of its threads starts.
 
-That takes another thread which seizes whatever is freed. A preloaded `calloc` stands in for that, and fails
+The library looks for room just before, so the moment is short. A preloaded `calloc` hits it, and fails
 in each thread that has just been named "network".
 Expected: the download finishes or gives an error. With CONTROL=1 nothing is preloaded.
 Usage, as root: SCRIPT TIDECAST PREFIX

@@ -131,7 +131,7 @@ impl Fleet<'_> {
         let download = self.control.steer(download, need != Need::Foreign);
         let ((tell, events), control) = (mpsc::channel(), download.control());
         let run = move || download.run(&mut sink, &mut |event| _ = tell.send(event)).map(|_| sink);
-        let thread = thread::Builder::new().name("download".into()).spawn(run);
+        let thread = console::new_thread("download").and_then(|it| it.spawn(run));
         let thread = Some(thread.map_err(|cause| console::Error::from(no_thread(cause)))?);
         let (install, follows_branch) = (self.control.clone(), self.follows_branch);
         Ok(Transfer {

@@ -37,6 +37,7 @@ impl From<Error> for Failure {
             Error::Sink(SinkError::Io(cause)) => Status::of_storage(cause),
             Error::Untrusted(_) => Status::Untrusted,
             Error::Incompatible => Status::Incompatible,
+            Error::Network(cause) if cause.kind() == ErrorKind::OutOfMemory => Status::NoMemory,
             Error::Network(_) => Status::Network,
         };
         status.because(error)
@@ -48,6 +49,7 @@ impl Status {
         match error.kind() {
             ErrorKind::StorageFull | ErrorKind::QuotaExceeded => Self::DiskFull,
             ErrorKind::ResourceBusy => Self::InUse,
+            ErrorKind::OutOfMemory => Self::NoMemory,
             _ => Self::Storage,
         }
     }

@@ -5,7 +5,7 @@
 
 use std::path::PathBuf;
 use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError};
-use std::thread::{self, JoinHandle};
+use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 use std::{fs, io, mem};
 
@@ -98,10 +98,8 @@ impl Checkpoints {
             changed: Condvar::new(),
         });
         let own = shared.clone();
-        let thread = thread::Builder::new()
-            .name("checkpoint".into())
-            .spawn(move || own.run())
-            .map_err(crate::no_thread)?;
+        let thread =
+            crate::new_thread("checkpoint")?.spawn(move || own.run()).map_err(crate::no_thread)?;
         Ok(Self { shared, thread: Some(thread) })
     }
 

@@ -40,7 +40,8 @@ pub fn wrong_blocks(
     };
     thread::scope(|scope| {
         for _ in 1..READS_AT_ONCE {
-            let _leaves_more_to_do = thread::Builder::new().spawn_scoped(scope, check);
+            let _leaves_more_to_do =
+                crate::new_thread("check").and_then(|it| it.spawn_scoped(scope, check));
         }
         check();
     });

@@ -3,7 +3,7 @@
 use std::io;
 use std::sync::Arc;
 use std::sync::mpsc::{self, RecvTimeoutError, Sender};
-use std::thread::{self, JoinHandle};
+use std::thread::JoinHandle;
 use std::time::Duration;
 
 use super::region_file::RegionFile;
@@ -60,7 +60,7 @@ impl Syncer {
         run: impl FnOnce(&RegionFile) -> io::Result<()> + Send + 'static,
     ) -> io::Result<()> {
         let file = self.file.clone();
-        let named = thread::Builder::new().name(name.into()).stack_size(STACK);
+        let named = crate::new_thread(name)?.stack_size(STACK);
         self.threads.push(named.spawn(move || run(&file)).map_err(crate::no_thread)?);
         Ok(())
     }
