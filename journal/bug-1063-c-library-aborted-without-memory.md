@@ -12,6 +12,8 @@
 
 glibc aborts if it can't note a new thread's destructor. Hiding that call from Rust only moved the abort, since Rust keeps its own notes on threads in glibc's heap too. So a thread that seizes every freed byte, again and again, still ended 3 runs of 12. That stays a known issue. One that took all memory once, at a random moment, ended none of 60. Those runs missed [bug 1067](bug-1067-thread-started-with-no-memory.md), since they all began under a limit.
 
+The process also still ends if the reserve runs out, as it could for a very large index, or for a portable receiver, which is not halted. That was not seen, and is listed too.
+
 **Cost.** 66 MiB of addresses, and one more dependency. Under a limit, channels need 304 MiB where they needed 240, and a download with just 128 MiB may stop where it had finished.
 
 **Test.** `tests/known-issues/installs/c-library-aborts-when-its-memory-is-taken.py`, which failed until now, and `a_shortage_halts_only_the_downloads_that_are_running`, which failed with that first halt.

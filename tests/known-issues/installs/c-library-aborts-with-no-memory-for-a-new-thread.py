@@ -7,10 +7,11 @@ Expected: the download finishes or gives an error. With CONTROL=1 nothing is pre
 Usage, as root: SCRIPT TIDECAST PREFIX
 """
 
+import signal
 from pathlib import Path
 
 from c_lib import prepare, publish_pack, start_example
-from folders_lib import CONTROL, bug, end, fine, main, sh
+from folders_lib import CONTROL, bug, end, fine, main, need, sh
 
 NO_MEMORY = """
 #include <pthread.h>
@@ -28,6 +29,7 @@ def body():
     Path("starve.c").write_text(NO_MEMORY)
     sh("cc", "-shared", "-fPIC", "starve.c", "-o", "starve.so")
     code, words = end(start_example(*[] if CONTROL else ["env", "LD_PRELOAD=./starve.so"]))
+    need(code >= 0 or code == -signal.SIGABRT, f"it hung or crashed otherwise, with {code}: {words}")
     if code < 0:
         bug(f"signal {-code} ended the application: {words}")
     fine("the application lived")
