@@ -209,13 +209,15 @@ fn it_cannot_tell_that_the_edges_hold_a_file_of_anothers() {
     in_private_network(|| {
         let (work, _up) = Workdir::with_fleet();
         work.run("certificate issue-studio --fleet fleet game --dir ci");
-        work.publish("rival-file", LENGTH);
         let carried = || -> usize {
             let devices = fs::read_to_string("/proc/thread-self/net/dev").unwrap();
             let mut words = devices.split_whitespace().skip_while(|word| *word != "lo:");
             words.nth(1).unwrap().parse().unwrap()
         };
+        let start = carried();
+        work.publish("rival-file", LENGTH);
         let before = carried();
+        assert!(before - start >= LENGTH, "the counter misses uploads");
         work.run("publish --fleet ci rival-file --name game-file");
         has_sent_it = carried() - before >= LENGTH;
     });
