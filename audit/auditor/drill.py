@@ -164,7 +164,7 @@ class Drill:
         self.healed = True
         self.watcher(random.Random())
         asks = [(call.name, "customer") for call in self.confirmed("publish")]
-        asks += [("tiny", call.console) for call in self.confirmed("revoke")]
+        asks += [("tiny", call.console) for call in self.calls if call.verb == "revoke" and call.made]
         deadline = self.now() + ASKING_S
 
         def ask(edge: int) -> None:

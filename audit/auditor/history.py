@@ -63,9 +63,10 @@ class History:
         self.published: dict[str, Call] = {}
         self.revoked: dict[str, Call] = {}
         self.embargoed = {call.name for call in self.of("publish") if call.embargoed}
-        self.taken_down = {call.name for verb in TAKE_DOWN for call in self.of(verb) if call.ok}
+        # A ban is in force whether or not it is confirmed.
+        self.taken_down = {call.name for verb in TAKE_DOWN for call in self.of(verb) if call.made}
         for call in self.of("revoke"):
-            if call.ok:
+            if call.made:
                 self.revoked.setdefault(call.console, call)
 
     def of(self, verb: str) -> list[Call]:
@@ -81,7 +82,7 @@ class History:
                 self.findings.breach("hang-or-crash", str(call))
             elif call.healed and not call.ok and not call.said("revoked") and not self._is_kept_back(call):
                 self.findings.breach("not-recovered", str(call))
-        if not self.published or not self.revoked:
+        if not self.published or not any(call.ok for call in self.of("revoke")):
             self.findings.breach("void-run", "no publish or no revocation was confirmed")
         done, tried = Counter(c.verb for c in self.calls if c.ok), Counter(c.verb for c in self.calls)
         self.findings.note("succeeded: " + ", ".join(f"{done[verb]} of {tried[verb]} {verb}" for verb in tried))

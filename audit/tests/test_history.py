@@ -55,3 +55,13 @@ def test_a_history_with_nothing_confirmed_is_void() -> None:
 )
 def test_a_wrong_answer(call: Call, check: str) -> None:
     assert set(History([*CLEAN, call], 3).check().counts) == {check}
+
+
+@pytest.mark.parametrize(
+    ("verb", "check"), [("revoke", "revoked-served"), ("withdraw", "confirmed-lost"), ("reschedule", "confirmed-lost")]
+)
+def test_a_ban_that_is_not_yet_confirmed_must_hold(verb: str, check: str) -> None:
+    ban = Call(verb, 50, 51, 3, stderr="it is in force, but not yet confirmed", name="patch", console="cheat")
+    get = Call("get", 60, 61, 0, "aa  copy", name="patch", console="cheat", digest="aa", healed=True)
+    assert not History([*CLEAN, ban], 3).check().counts
+    assert set(History([*CLEAN, ban, get], 3).check().counts) == {check}
