@@ -424,6 +424,13 @@ impl<'a> Update<'a> {
     /// hashes to look for and which patches to try.
     fn recognise(&mut self, mut best: Rc<Manifest>) -> Result<()> {
         let Traces { label, records } = self.site.disk.traces();
+        // If the folder is the wanted build, no other candidate will take a stale record's place.
+        let mut recorded = self.journal.base.clone();
+        if let Some((.., names)) = decode_label(&label).filter(|(id, ..)| *id == best.id())
+            && recorded.entries().len() > 0
+        {
+            self.consider(best.clone(), names, &mut recorded);
+        }
         for record in records.filter_map(|bytes| Record::decode(&bytes)) {
             let names = record.names();
             if self.consider(record.manifest.into(), names, &mut best) {

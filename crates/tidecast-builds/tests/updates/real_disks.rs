@@ -17,7 +17,7 @@ use tidecast_testing::{system, with_private_mounts};
 use crate::durability::Image;
 use crate::player::Player;
 use crate::studio::{QUIET, Studio};
-use crate::tree::{MIB, Node, Tree};
+use crate::tree::{MIB, Node, Tree, noise};
 
 /// These tests take turns. A child that one is starting has the others' files open until it has `exec`ed.
 pub fn take_turn() -> MutexGuard<'static, ()> {
@@ -403,6 +403,23 @@ fn a_folder_that_is_swapped_at_any_step_is_not_called_updated_and_both_can_be_up
         let found = player(&aside).tree().0;
         assert!(studio.trees[1].0.iter().all(|(path, it)| found.get(path) == Some(it)), "{step}");
     }
+}
+
+#[test]
+fn a_game_that_is_moved_to_the_path_of_a_deleted_one_is_not_taken_for_that() {
+    let _turn = take_turn();
+    let [deleted, moved] =
+        [1, 2].map(|seed| Tree::of(&[("engine", MIB)]).file("main.pak", noise(seed, 3 * MIB)));
+    let studio = Studio::with_names(&[("kestrel-1.0", &deleted), ("falcon-1.0", &moved)], 0, None);
+    with_private_mounts(|| {
+        let disk = Image::mount("mkfs.ext4 -q", 64);
+        let (other, game) = (made(&disk.root.join("other")), disk.root.join("game"));
+        player(&disk.root).get_exactly(&studio, 0);
+        player(&other).get_exactly(&studio, 1);
+        fs::remove_dir_all(&game).unwrap();
+        fs::rename(other.join("game"), game).unwrap();
+        assert!(player(&disk.root).get_exactly(&studio, 1).touched.is_empty());
+    });
 }
 
 #[test]
