@@ -9,6 +9,7 @@
 **Fix.** The file is created under its name, and filled from the work folder. A write lease keeps a game that opens it waiting, so the game writes last, and the final check sets its save aside. A synced note names the copy, so that the next run removes the start of one that was killed. Otherwise that would pass for the player's file.
 
 **What failed.** An empty file that holds the name until a rename protects no game that saves by renaming. A copy of a long pack would need its room twice, even in a first install. So a file of over 64 MiB is still renamed, as is one that is open, is another user's or has no room for its copy. That stays a known issue.
+The tester of players read that a copy which ran out of room removed whatever had its name by then. It now looks first whether that is still its own, which `a_copy_that_fails_removes_no_save_that_has_taken_its_name` checks.
 
 **Cost.** On such a disk, each short file is written twice and synced up to three more times. On an image in memory, an update of 301 files took 4.0 s, against 3.1 s, in one run each. A file that is kept as `NAME.yours-1` gets a new date.
 

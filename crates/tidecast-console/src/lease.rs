@@ -34,6 +34,11 @@ impl Lease {
         Self::ask(file).map_err(|error| if is_local { error } else { io::Error::other(error) })
     }
 
+    /// Whether nobody has tried to open or cut the file since.
+    pub fn is_intact(&self) -> bool {
+        control(&self.0, libc::F_GETLEASE, 0) == libc::F_WRLCK
+    }
+
     fn ask(file: Arc<File>) -> io::Result<Self> {
         // The usual signal ends a process. This one is ignored, and is sent only until the owner is cleared.
         if control(&file, F_SETSIG, libc::SIGURG) != 0

@@ -3,6 +3,7 @@
 //! The new file is filled under a lease, so a game that opens it meanwhile waits, and then writes last.
 //! A note in the work folder names the copy until it is whole.
 
+use std::fs::File;
 use std::io::{self, ErrorKind, Read, Write};
 use std::os::unix::fs::MetadataExt;
 use std::sync::Arc;
@@ -41,17 +42,27 @@ fn copy(top: &Dir, paths: [&str; 2], (from, to): (Place, Place)) -> io::Result<b
     }
     let file = to.0.open_with(to.1, OpenOptions::new().write(true).create_new(true))?;
     let file = Arc::new(file.into_std());
-    let lease = Lease::take(file.clone()).ok();
-    if lease.is_none() || file.metadata()?.len() > 0 {
+    let lease = Lease::take(file.clone()).map_err(|_| ErrorKind::AlreadyExists)?;
+    if file.metadata()?.len() > 0 {
         return Err(ErrorKind::AlreadyExists.into());
     }
     let _some_disks_have_none = file.set_permissions(found.permissions());
     if io::copy(&mut &*source, &mut &*file).and_then(|_| file.sync_all()).is_err() {
         // A rename needs no room.
-        return to.0.remove_file(to.1).map(|()| false);
+        return give_back(to, &file, &lease).map(|()| false);
     }
     let _some_disks_refuse = to.0.open(".").and_then(|folder| folder.sync_all());
     Ok(true)
+}
+
+/// Frees the name of a copy that has failed, unless a game has taken it or is waiting to open it.
+fn give_back(to: Place, copy: &File, lease: &Lease) -> io::Result<()> {
+    let _frees_its_room = copy.set_len(0);
+    let named = to.0.symlink_metadata(to.1)?;
+    match cap_std::fs::MetadataExt::ino(&named) == copy.metadata()?.ino() && lease.is_intact() {
+        true => to.0.remove_file(to.1),
+        false => Err(ErrorKind::AlreadyExists.into()),
+    }
 }
 
 /// Returns the owner that the disk gives a new file.
@@ -83,6 +94,22 @@ pub fn undo_unfinished(top: &Dir) -> io::Result<()> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_copy_that_fails_removes_no_save_that_has_taken_its_name() {
+        for has_saved in [false, true] {
+            let folder = tempfile::tempdir().unwrap();
+            let top = &Dir::open_ambient_dir(&folder, cap_std::ambient_authority()).unwrap();
+            let copy = Arc::new(top.create("slot").unwrap().into_std());
+            let lease = Lease::take(copy.clone()).unwrap();
+            if has_saved {
+                top.write("draft", "level 57").unwrap();
+                top.rename("draft", top, "slot").unwrap();
+            }
+            assert_eq!(give_back((top, "slot"), &copy, &lease).is_err(), has_saved);
+            assert_eq!(top.exists("slot"), has_saved);
+        }
+    }
 
     #[test]
     fn only_the_start_of_a_copy_is_removed_after_a_kill() {

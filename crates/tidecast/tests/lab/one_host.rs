@@ -153,6 +153,7 @@ fn a_repeaters_copies_keep_to_the_maps_rate_of_a_link_below_it() {
     let room = events(&["at = '0s'; do = 'rate'; link = 'node'; factor = 10.0"]);
     let lab = Lab::on_cores(2, &[&behind_a_node("8MiB", "15Mbit"), repeater, &room].concat());
     lab.play();
+    assert!(lab.figure("edge_unicast_share") < 0.5, "the repeater was hardly used");
     let peak_bps = lab.figure("links.node.peak_bps");
     assert!(peak_bps < 1.2 * 15e6, "the copies took {peak_bps} bit/s");
 }
@@ -167,5 +168,6 @@ fn homes_stay_off_the_backbone_while_their_relay_runs_late() {
     let lab = Lab::on_cores(2, &[&behind_a_node("16MiB", "150Mbit"), relay, &pauses].concat());
     lab.play();
     let share = lab.figure("edge_unicast_share");
+    assert!(lab.figure("relays.served_bytes") > 0.0, "the relay never served");
     assert!(share < 0.1, "the homes took {share} of their bytes from the edges");
 }

@@ -164,6 +164,7 @@ fn a_headers_token_can_be_renewed_in_a_full_fleet() {
         let _has_the_only_place =
             gateway.begin("slow", &["-r", "1-", "-H", "Priority: u=0", "-H", &first]);
         let status = gateway.request("slow", &["--head", "-H", &renewal]).status;
+        assert!([200, 503].contains(&status), "the token got {status}");
         assert_eq!(status, 200, "the renewal was turned away");
     });
 }
