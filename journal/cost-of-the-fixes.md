@@ -25,7 +25,23 @@ They were run in the same way on 7778b48a and eab84d27, after further changes to
 | | Unicast, % | 0.126, 0.127, 0.125 | 0.131, 0.136, 0.142 |
 | | Longest silence, s | 2.28, 2.32, 2.32 | 2.31, 2.20, 2.42 |
 
-`release-morning` has not been timed yet. [Reading a file back at its end](bug-612-early-read-back.md) and [one transaction for a folder](one-transaction-for-a-folder.md) have their own figures.
+[Reading a file back at its end](bug-612-early-read-back.md) and [one transaction for a folder](one-transaction-for-a-folder.md) have their own figures.
+
+## A release morning
+
+`release-morning` was run on 7778b48a and 2e47dad3, alternately, on a machine of 32 cores that did nothing else. All 2,000 consoles finished in each run, and no promise broke. Nobody is revoked in it.
+
+| Measure | 0.5 | After |
+|---|---|---|
+| Exit code | 3, 0, 0 | 3, 3, 0 |
+| Median stretch | 1.115, 1.109, 1.117 | 1.122, 1.115, 1.120 |
+| p99 stretch | 1.320, 1.169, 1.187 | 1.267, 1.405, 1.245 |
+| Unicast in homes with multicast, % | 0.030, 0.018, 0.019 | 0.040, 0.089, 0.035 |
+| Longest silence, s | 5.63, 2.10, 2.13 | 2.02, 3.27, 2.31 |
+| Edges' CPU, s | 1,045, 1,003, 989 | 1,120, 1,039, 1,066 |
+| Time that the machine waited for its host's cores, s | 18, 46, 94 | 122, 107, 252 |
+
+The three runs that missed an expectation had no CPU to spare. The median is half a percent worse, and edges took 4 to 8% more CPU. The p99 is worse in two pairs of three. The machine was robbed of more time in each of the later commit's runs, so these figures can't show how much of that is the fixes'. For that reason the manual's figures, from an earlier run, were left as they are.
 
 ## A real disk
 
