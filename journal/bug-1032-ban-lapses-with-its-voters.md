@@ -6,8 +6,10 @@
 
 **Cause.** Neither that edge nor the archive had the entry. The operator's folder could have, but it kept only confirmed entries.
 
-**Fix.** `status` and each change keep the entries that wait in the folder's `history-unconfirmed`. `continue-without` offers them to each edge, on the connection that then asks it to go on. The edge takes them once it has read the archive, if they extend its chain, so the new group starts with them in their old order.
+**Fix.** `status` and each change keep the entries that wait in the folder's `history-unconfirmed`. `continue-without` offers them to each edge, on the connection that then asks it to go on. Once it has read the archive, the edge keeps the bans among them as orphans, so the new group confirms nothing until it has those.
 Repeating the bans afterwards was weighed. The edges would have served without them meanwhile, and a repeat could undo a later pardon.
+
+The first form added the entries to the edge's chain, and the tester of the fleet broke it in three ways. It confirmed a pardon that a later ban had taken back, which the folder had not seen. It gave the last edge its own removal. And an edge of 0.5 dropped the offer in silence, where the command now refuses. `the_folder_gives_them_no_grant_and_no_change_of_members` plays the first two.
 
 **Cost.** In an outage, each command fetches the new entries and rewrites that file.
 

@@ -3,19 +3,16 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tidecast_fleet::node::{CLONES_STOP_WITHIN, Node};
+use tidecast_fleet::node::Node;
 use tidecast_fleet::{Chain, Outcome, Place, Position, Standing};
-use tidecast_wire::catalogue::EPOCH_LENGTH;
 use tidecast_wire::time::Time;
 
 use crate::access::{ALL, Access};
 use crate::cluster::Cluster;
-use crate::machine::Machine;
+use crate::machine::{CLONE_GRACE, Machine};
 
 /// No key is used for longer after its epoch was committed.
 const KEY_LIFE: Duration = Duration::from_secs(25);
-/// For how long an image that no clock gives away may use the keys that it held. Its next epoch's mark shows it.
-const REPLAY: Duration = EPOCH_LENGTH.saturating_add(CLONES_STOP_WITHIN);
 
 /// A broken promise. Machines are named by their indexes.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -136,11 +133,7 @@ impl Checks {
 
     /// A grant's command does not wait for clones to stop.
     pub fn promise_entry(&mut self, slot: u64, index: usize, cluster: &Cluster) {
-        self.confirmed.entry(slot).or_insert(Promise::new(
-            index,
-            Some(CLONES_STOP_WITHIN),
-            cluster,
-        ));
+        self.confirmed.entry(slot).or_insert(Promise::new(index, Some(CLONE_GRACE), cluster));
     }
 
     pub fn promise_ban(
@@ -151,7 +144,8 @@ impl Checks {
         index: usize,
         cluster: &Cluster,
     ) {
-        let returns_in = (standing == Standing::Confirmed).then_some(position.clones_stop_in);
+        let returns_in =
+            (standing == Standing::Confirmed).then_some(position.clones_stop_in.min(CLONE_GRACE));
         let promise = Promise::new(index, returns_in, cluster);
         self.bans.insert(access, Ban { promise, entry });
         self.locking_out.push((position, promise));
@@ -237,7 +231,8 @@ impl Checks {
     fn check_keys(&mut self, index: usize, machine: &Machine, now: Time) -> Result<(), Breach> {
         let Some(epoch) = machine.lease(now) else { return Ok(()) };
         let (sequence, secret) = (epoch.sequence, *epoch.secret.expose());
-        let is_image = machine.replays_from.is_some_and(|from| now - from <= REPLAY);
+        // An image that no clock gives away uses up the keys that it held.
+        let is_image = machine.replays_from.is_some_and(|from| now - from <= KEY_LIFE);
         if now <= machine.unaware_until {
             return Ok(());
         }

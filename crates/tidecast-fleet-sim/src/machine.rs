@@ -17,6 +17,11 @@ use crate::store::MemoryStore;
 /// A real edge looks at its other clocks this often.
 pub const NOTICE_JUMP: Duration = Duration::from_millis(100);
 
+/// For how long a machine may go on as before when it wakes, and no clock shows the pause.
+pub const WAKING: Duration = Duration::from_secs(2);
+/// For how long a copy of the fleet may serve without an entry that the archive has.
+pub const CLONE_GRACE: Duration = Duration::from_secs(3);
+
 /// A machine that runs one edge. A clone of it is an image of its disk and memory.
 #[derive(Clone)]
 pub struct Machine {

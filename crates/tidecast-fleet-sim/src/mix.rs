@@ -97,6 +97,8 @@ impl Kind {
             Self::Clones => {
                 return vec![
                     HiddenRollback,
+                    HiddenRollback,
+                    HiddenRollback,
                     CloneFleet,
                     CloneFleet,
                     SlowDisks,

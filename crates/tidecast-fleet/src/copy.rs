@@ -68,7 +68,7 @@ pub struct CopyWrite {
 pub struct Notes {
     /// The latest archive that it has heard of.
     pub archive: ArchiveId,
-    /// Where that is, if it was told.
+    /// Where it was last told to look. The marks there lead to any later archive.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub relocation: Option<Relocation>,
     /// Restrictions and publishes from entries that lost their slots, until the chain has them again.

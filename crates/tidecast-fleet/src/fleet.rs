@@ -269,10 +269,10 @@ impl Fleet {
         self.node.call(Call::ContinueWithout(edges.into_iter().collect())).await.map(drop)
     }
 
-    /// Gives an edge that has no leader the committed entries after a place. Returns its last entry.
+    /// Gives an edge that has no leader the bans in the committed entries after a place. Returns the last that it has seen.
     pub async fn offer(&self, after: Place, entries: Vec<Bytes>) -> Result<Place, Error> {
         self.node.call(Call::Offer(after, entries)).await?;
-        Ok(self.node.view.borrow().committed.head)
+        self.node.inspect(Node::offered_head).await
     }
 
     /// Refuses every archive below `next` from now on, also after a restart, and looks for that one where it is told.

@@ -7,7 +7,7 @@ Expected: it reads the archive first, so the consoles that wait for it get nothi
 import signal
 import time
 
-from moving_lib import main
+from moving_lib import main, need, until
 
 
 def case(lab):
@@ -16,12 +16,13 @@ def case(lab):
     lab.publish("game", size=2000)
     lab.stop(1)
     lab.must("continue-without", "--fleet", "fleet", 1)
+    get = ["get", "--fleet", "fleet", "--unicast-only", "--timeout", "6s", "game"]
+    need(until(lambda: lab.run(*get, "--console", "early", "-o", "early").code == 0, 60), "the title is not served")
     lab.edges[0].send_signal(signal.SIGSTOP)
     lab.start(1)
     lab.must("continue-without", "--fleet", "fleet", 0)
     lab.must("withdraw", "--fleet", "fleet", "game")
     lab.stop(1)
-    get = ["get", "--fleet", "fleet", "--unicast-only", "--timeout", "6s", "game"]
     gets = [lab.spawn(*get, "--console", f"player-{n}", "-o", f"copy-{n}") for n in range(3)]
     time.sleep(0.3)
     lab.edges[0].send_signal(signal.SIGCONT)

@@ -74,8 +74,14 @@ impl Link {
             let request = Request::Offer { after, sealed: chain.page_after(after.slot) };
             match self.ask(&request, FLEET_WAIT).await {
                 Ok(Offered { head }) if head != after && chain.contains(head) => after = head,
-                // An edge of 0.5 takes none.
-                Ok(_) | Err(Failure::Incompatible(_)) => return Ok(()),
+                Ok(_) => return Ok(()),
+                Err(Failure::Incompatible(_)) => {
+                    return Err(Failure::Refused(
+                        "an edge is too old to take the bans that wait for the archive. Upgrade it, \
+                         or move the folder's history-unconfirmed aside and then make those bans again"
+                            .into(),
+                    ));
+                }
                 Err(failure) => return Err(failure),
             }
         }

@@ -414,7 +414,7 @@ pub(super) struct OwnCopy {
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) struct Offered {
-    /// The last entry that the edge has now.
+    /// The last entry that the edge has, or has been offered.
     pub head: Place,
 }
 

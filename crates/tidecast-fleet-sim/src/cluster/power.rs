@@ -4,11 +4,11 @@ use std::time::Duration;
 
 use rand::Rng;
 use tidecast_fleet::ArchiveError;
-use tidecast_fleet::node::{CLONES_STOP_WITHIN, CURRENT_FOR, CopyBytes, Input, Node, TICK};
+use tidecast_fleet::node::{CopyBytes, Input, Node, TICK};
 use tidecast_wire::ids::EdgeId;
 
 use super::{Cluster, Event, Own};
-use crate::machine::{Disk, Machine, NOTICE_JUMP, Process};
+use crate::machine::{CLONE_GRACE, Disk, Machine, NOTICE_JUMP, Process, WAKING};
 
 impl Cluster {
     /// Adds a machine for a new edge, and returns its index. It does not run yet.
@@ -87,7 +87,7 @@ impl Cluster {
         (machine.lag, machine.woke_at) = (machine.lag + gap, Some(self.now));
         self.resume(index);
         // With no clock to show it, only the end of its last read does.
-        let mut unaware_for = CURRENT_FOR;
+        let mut unaware_for = WAKING;
         if is_shown {
             unaware_for = NOTICE_JUMP.mul_f64(self.rng.random());
             self.deliver(index, unaware_for, Input::ClockJumped(gap));
@@ -122,7 +122,7 @@ impl Cluster {
         self.resume_with_stopped_clock(index, is_shown);
         if !is_shown {
             // Images of most voters bear each other out, until their leader has read the archive.
-            self.machines[index].unaware_until = self.now + CLONES_STOP_WITHIN;
+            self.machines[index].unaware_until = self.now + CLONE_GRACE;
             self.machines[index].replays_from = Some(self.now);
         }
     }

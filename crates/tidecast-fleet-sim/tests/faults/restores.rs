@@ -199,7 +199,10 @@ fn only_a_change_that_takes_something_away_waits_for_clones() {
         (unrevoke("thief"), false),
     ] {
         let wait = fleet.edit(1, edit.clone()).unwrap().position.clones_stop_in;
-        assert!(if waits { wait > s(2.9) } else { wait.is_zero() }, "{edit:?}: {wait:?}");
+        assert!(
+            if waits { (s(2.9)..=s(3.0)).contains(&wait) } else { wait.is_zero() },
+            "{edit:?}: {wait:?}"
+        );
         fleet.run_for(s(3.0));
     }
 }
@@ -225,6 +228,39 @@ fn outlasts_most_voters(is_from_same_folder: bool) -> bool {
 #[test]
 fn the_folder_gives_a_ban_that_is_not_confirmed_to_the_edges_that_go_on() {
     assert!(outlasts_most_voters(true));
+}
+
+#[test]
+fn the_folder_gives_them_no_grant_and_no_change_of_members() {
+    let mut fleet = fleet(3);
+    fleet.confirm(revoke("thief"));
+    fleet.stop(2);
+    fleet.set_archive_up(false);
+    for edit in [unrevoke("thief"), Edit::RemoveEdge(EdgeId(2)), revoke("other")] {
+        fleet.edit(0, edit).unwrap();
+    }
+    fleet.keep_in_folder(0);
+    fleet.edit(0, revoke("thief")).unwrap();
+    fleet.stop_all();
+    fleet.run_for(s(1.0));
+    fleet.set_archive_up(true);
+    fleet.start(2);
+    let call = fleet.continue_without(2, [0, 1].map(EdgeId).into());
+    fleet.wait(call).unwrap();
+    assert!(fleet.is_revoked(2, "thief") && fleet.is_revoked(2, "other"));
+}
+
+#[test]
+fn an_edge_that_missed_a_second_move_still_finds_its_way_from_the_first() {
+    let mut fleet = fleet(3);
+    assert!(fleet.seed_archive(&[0, 1, 2], None));
+    fleet.stop(2);
+    assert!(fleet.move_archive(&[0, 1]));
+    fleet.start(2);
+    fleet.run_for(s(5.0));
+    fleet.stop(0);
+    fleet.run_for(s(5.0));
+    fleet.confirm(revoke("thief"));
 }
 
 /// A known issue. No edge that runs, no archive and no folder at hand has the ban.

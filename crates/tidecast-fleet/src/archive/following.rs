@@ -45,12 +45,10 @@ impl Following {
             return self.follow(Trail::new(), &last, &request).await;
         };
         match self.follow(vec![told], &last, &request).await {
-            // The operator may have put the new archive in the old one's place.
-            Err(fault @ (ArchiveError::Moved(_) | ArchiveError::Store(_))) => {
-                let named = self.configured.check_is(request.archive).await;
-                named.map_err(|_| fault)?;
-                self.follow(Trail::new(), &last, &request).await
-            }
+            // The operator may have put the archive back in its old place, or left a later mark there.
+            Err(
+                fault @ (ArchiveError::Moved(_) | ArchiveError::Store(_) | ArchiveError::Replaced),
+            ) => self.follow(Trail::new(), &last, &request).await.map_err(|_| fault),
             other => other,
         }
     }

@@ -24,7 +24,7 @@ pub enum Call {
     CatchUp,
     /// Ends once the edge has synced that it must use no archive below this one.
     LeaveArchive(ArchiveId, Option<Relocation>),
-    /// Adds the committed entries that follow a place, if the edge has no leader and lacks them.
+    /// Has an edge with no leader keep the bans in the committed entries that follow a place, for its next group.
     Offer(Place, Vec<Bytes>),
     /// Starts a group without these voters, which the operator has turned off.
     ContinueWithout(BTreeSet<EdgeId>),

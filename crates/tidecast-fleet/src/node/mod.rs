@@ -35,7 +35,6 @@ use tidecast_trust::ArchiveKey;
 use tidecast_wire::ids::EdgeId;
 use tidecast_wire::time::Time;
 
-pub use self::archiver::CLONES_STOP_WITHIN;
 pub use self::call::{Answer, CALL_TIMEOUT, Call, Outcome, Position, Standing};
 use self::host::within;
 pub use self::host::{Host, Input, Rule};

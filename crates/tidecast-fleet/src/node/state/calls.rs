@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use tidecast_wire::time::Time;
 
+use crate::history::chain::Chain;
 use crate::history::state::State;
 use crate::node::call::{Call, Position, Standing};
 
@@ -16,6 +17,8 @@ pub struct Calls {
     pub waiting: BTreeMap<u64, Waiting>,
     pub orphans_sent: Sent,
     pub sent_at: Option<Time>,
+    /// The chain with the entries that have been offered so far.
+    pub offered: Option<Chain>,
 }
 
 #[derive(Clone)]

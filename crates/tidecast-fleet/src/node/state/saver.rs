@@ -80,7 +80,7 @@ impl Saver {
 
     pub fn hear_of(&mut self, archive: ArchiveId) {
         if archive > self.notes.archive {
-            (self.notes.archive, self.notes.relocation, self.are_notes_new) = (archive, None, true);
+            (self.notes.archive, self.are_notes_new) = (archive, true);
         }
     }
 
