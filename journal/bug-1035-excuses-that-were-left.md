@@ -10,7 +10,7 @@
 | Harm to any disk excused every ban that was not confirmed | Only if it leaves a quorum of voters whose disks all lack that ban. The manual's limit is narrowed to match. |
 | Once a clone existed, every edge had 3 s for every change, and no such ban was checked | A change binds the copy that made it at once. A confirmed ban binds the other when its command returns ([bug 1030](bug-1030-ban-at-a-clone.md)). |
 | Once a clone or a hidden image existed, no lockout was checked | All are. |
-| A clone or an image could use a key of any age, for the rest of the run | Only an image that no clock gives away, and for the 25 s that its keys can last. A first limit of 13 s counted on its next mark, and seeds 3200003481 and 3200016477 broke that. In the second, the images had no quorum with which to make one. |
+| A clone or an image could use a key of any age, for the rest of the run | Only an image that no clock gives away, and for the 25 s that its keys can last. A first limit of 13 s counted on its next mark, which images with no quorum can't make. An edge that starts among such images is excused with them, as nothing shows it what they are. Without that, 7 of 20,000 seeds failed. |
 | A ban was not checked if any disk was harmed while its command ran | It is, by the same rule. |
 | Runs with clones drew no crash, pause or partition | They draw all three, which found [bug 1039](bug-1039-paused-voters-served-as-they-woke.md). |
 | Any machine that woke had 2 s, and so had its followers | See [bug 1031](bug-1031-misled-by-a-leader-that-wakes.md). |

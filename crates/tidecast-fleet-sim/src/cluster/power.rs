@@ -103,6 +103,16 @@ impl Cluster {
 
     /// Rolls a machine back to an image, with its memory and its boot clock.
     pub fn restore(&mut self, index: usize, image: &Machine, is_shown: bool) {
+        self.load(index, image, is_shown);
+        if !is_shown {
+            // Images of most voters bear each other out, until their leader has read the archive. They also
+            // mislead a machine that was off when they were taken.
+            self.machines[index].unaware_until = self.now + CLONE_GRACE;
+            self.machines[index].replays_from = Some(self.now);
+        }
+    }
+
+    fn load(&mut self, index: usize, image: &Machine, is_shown: bool) {
         self.stop(index);
         let (number, machine) = (self.number(), &mut self.machines[index]);
         (machine.disk, machine.lag) = (image.disk.clone(), image.lag);
@@ -120,11 +130,6 @@ impl Cluster {
         self.backlog
             .extend(unfinished.into_iter().flatten().map(|own| (index, Event::Own(number, own))));
         self.resume_with_stopped_clock(index, is_shown);
-        if !is_shown {
-            // Images of most voters bear each other out, until their leader has read the archive.
-            self.machines[index].unaware_until = self.now + CLONE_GRACE;
-            self.machines[index].replays_from = Some(self.now);
-        }
     }
 
     /// Runs a copy of every machine, on a network of their own from which they reach the same archive.

@@ -63,7 +63,9 @@ const SILENT_SEEDS: [u64; 2] = [1222, 1407];
 #[test]
 #[should_panic(expected = "Silence")]
 fn a_lossy_home_is_answered_in_time_when_its_edges_fail_in_turn() {
-    SILENT_SEEDS.into_iter().for_each(|seed| assert_eq!(breach_in_a_trickle(seed), None));
+    // Each seed must still show it, since the next test excuses each.
+    let breaches = SILENT_SEEDS.map(breach_in_a_trickle);
+    assert!(!breaches.iter().all(|it| matches!(it, Some(Breach::Silence { .. }))), "{breaches:?}");
 }
 
 #[test]
@@ -80,6 +82,11 @@ fn no_late_forgery_passes_in_a_trickle_of_multicast() {
         assert!(others.is_empty(), "{seeds:?}: {others:?}");
         assert!(!breaches.iter().flatten().any(is_wrong), "{seeds:?}: {breaches:?}");
     }
+}
+
+#[test]
+fn a_lossy_home_is_answered_in_time_where_it_once_was_not() {
+    assert_eq!(breach_in_a_trickle(37), None);
 }
 
 #[test]
