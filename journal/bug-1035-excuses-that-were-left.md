@@ -30,4 +30,4 @@ In seed 3200009932, as it was then drawn, a fleet and its clone were paused toge
 
 ## A seed of the consoles' simulation that moved
 
-The second reading of [bug 1031](bug-1031-misled-by-a-leader-that-wakes.md) redraws those runs. Seed 37 of `a_lossy_home_is_answered_in_time_when_its_edges_fail_in_turn` lost its silence, and of the seeds from 32 to about 1,550, only 1222 and 1407 had one. They were not run on the code before, so it was not shown that their silences are old.
+The second reading of [bug 1031](bug-1031-misled-by-a-leader-that-wakes.md) redraws those runs. Seed 37 of `a_lossy_home_is_answered_in_time_when_its_edges_fail_in_turn` lost its silence, and of the seeds from 32 to about 1,550, only 1222 and 1407 had one. The second has lost it since. The test now pins 1222, and 37 must pass. That seed was not run on the code before, so it was not shown that its silence is old.

@@ -57,15 +57,13 @@ fn breach_in_a_trickle(seed: u64) -> Option<Breach> {
     run(&Scenario { seed, ..scenario }, false).err()
 }
 
-const SILENT_SEEDS: [u64; 2] = [1222, 1407];
+const SILENT_SEED: u64 = 1222;
 
 /// A known issue: on a line that loses bursts, one edge of two dies soon after the other has been drained.
 #[test]
 #[should_panic(expected = "Silence")]
 fn a_lossy_home_is_answered_in_time_when_its_edges_fail_in_turn() {
-    // Each seed must still show it, since the next test excuses each.
-    let breaches = SILENT_SEEDS.map(breach_in_a_trickle);
-    assert!(!breaches.iter().all(|it| matches!(it, Some(Breach::Silence { .. }))), "{breaches:?}");
+    assert_eq!(breach_in_a_trickle(SILENT_SEED), None);
 }
 
 #[test]
@@ -73,7 +71,7 @@ fn a_lossy_home_is_answered_in_time_when_its_edges_fail_in_turn() {
 fn no_late_forgery_passes_in_a_trickle_of_multicast() {
     let breach = |&seed: &u64| {
         breach_in_a_trickle(seed)
-            .filter(|it| !(SILENT_SEEDS.contains(&seed) && matches!(it, Breach::Silence { .. })))
+            .filter(|it| !(seed == SILENT_SEED && matches!(it, Breach::Silence { .. })))
     };
     for seeds in Vec::from_iter((343..1500).chain(32..343)).chunks(6) {
         let breaches = tidecast_sim::in_parallel(seeds, 3, breach);
