@@ -22,7 +22,7 @@ Prometheus gets only what can no longer be taken back. The same four runs now co
 | Send the marks to every edge | By arithmetic, that is 30 Mbit/s and 2 million entries for each of 24 edges. |
 | Send each mark only to the edge whose turn it is | If that edge died too, an older mark would answer, and whole reports would count twice. |
 
-**Cost.** A finished console waits up to 25 ms and a round trip between edges longer for `Counted`, or 2 s if no witness answers. Its application does not wait.
+**Cost.** A finished console waits up to 25 ms and a round trip between edges longer for `Counted`. If no witness answers in 2 s, it [reports to another edge](bug-1132-what-testers-found-in-counts-and-alerts.md). Its application does not wait.
 A busy edge opens 80 streams a second where it opened 40, sends about 25 bytes for each report, and keeps up to 17 MB of marks for itself and as much for each edge whose witness it is. None of that was measured under a crowd.
 The bytes of a console's first report after a move, and the time of a completion that was reported twice, reach Prometheus 10 minutes late.
 

@@ -177,7 +177,8 @@ fn render(
     let is_level = report.fleet.current && report.fleet.group <= Some(confirmed.head.slot);
     if let Some(fleet) = report.fleet.fleet_id.as_ref().filter(|_| is_level) {
         let ArchiveId { generation, random } = confirmed.archive();
-        let history = format!("{fleet}-{generation}-{random}");
+        // A seeding from the running group's own history starts no new group.
+        let history = format!("{fleet}-{generation}-{random}-{}", report.fleet.archive.generation);
         changes.with_label_values(&[&history]).set(confirmed.changes as i64);
     }
     let build = labelled("build_info", "Always 1. The label is this edge's version.", "version")?;

@@ -238,10 +238,17 @@ impl Status {
     /// What must mend before another edge can stop, if the stop of some one would leave no majority in touch.
     pub fn lack_of_spare(&self) -> Option<String> {
         let up = || self.voters.iter().copied().filter(|&id| self.is_dependable(id));
+        let views = self.edges.iter().filter_map(|it| Some(&it.report.as_ref()?.fleet));
+        let leaving = BTreeSet::from_iter(views.filter(|it| it.current).flat_map(|it| &it.leaving));
+        let staying =
+            Vec::from_iter(self.voters.iter().copied().filter(|id| !leaving.contains(id)));
+        // The fleet needs most of its voters now, and once the removals that wait are confirmed.
         let can_stop = |edge| {
-            let rest = || up().filter(move |other| *other != edge);
-            let reach = |one| rest().filter(|other| self.are_in_touch(one, *other)).count();
-            rest().any(|one| reach(one) >= majority(self.voters.len()))
+            [&self.voters, &staying].into_iter().all(|voters| {
+                let rest = || up().filter(move |other| *other != edge && voters.contains(other));
+                let reach = |one| rest().filter(|other| self.are_in_touch(one, *other)).count();
+                rest().any(|one| reach(one) >= majority(voters.len()))
+            })
         };
         let absent = self.members().into_iter().filter(|id| match self.voters.contains(id) {
             true => !self.is_dependable(*id),

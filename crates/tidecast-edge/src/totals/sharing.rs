@@ -58,8 +58,12 @@ pub(crate) async fn share(fleet: Fleet, stats: Arc<Stats>, marks: Arc<KnownMarks
         newest.marks.extend(moved);
         newest.completions.extend(completions);
 
-        let reachable = fleet.status().reachable;
-        if reachable.is_empty() || witness.tell(&fleet, &reachable, (&totals, &mut newest)).await {
+        let FleetStatus { reachable, voters, .. } = fleet.status();
+        let is_kept = match reachable.is_empty() {
+            true => voters == [me],
+            false => witness.tell(&fleet, &reachable, (&totals, &mut newest)).await,
+        };
+        if is_kept {
             newest = Newest::default();
             stats.note_kept(number);
             // One that has been away may have restarted, so it gets everything again.

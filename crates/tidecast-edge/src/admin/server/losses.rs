@@ -19,14 +19,14 @@ pub(super) struct Finding(Mutex<Option<(ArchiveId, Instant)>>);
 
 impl Server {
     pub(super) async fn note_loss(&self) {
-        *self.loss.0.lock().await = Some((self.fleet.confirmed().archive(), Instant::now()));
+        *self.loss.0.lock().await = Some((self.fleet.status().archive, Instant::now()));
     }
 
     /// Seeding an archive settles which history stands.
     pub(super) async fn show_loss(self: Arc<Self>) {
         loop {
             let stands = self.loss.0.lock().await.is_some_and(|(archive, found)| {
-                archive == self.fleet.confirmed().archive() && found.elapsed() < BELIEVED
+                archive == self.fleet.status().archive && found.elapsed() < BELIEVED
             });
             self.stats.lost_changes.set(stands.into());
             sleep(REVIEW_EVERY).await;

@@ -3,12 +3,13 @@
 use std::time::Duration;
 
 use tidecast_wire::message::{Notice, ToConsole};
+use tidecast_wire::refusal::Refusal;
 use tidecast_wire::time::Time;
 
 use super::{Receipt, SessionTable};
 use crate::sessions::connections::{Connections, SessionId};
 
-/// A console waits no longer than this for another edge to take a copy.
+/// If no other edge has taken a copy by then, the console is sent to report to another.
 const LONGEST_WAIT: Duration = Duration::from_secs(2);
 const LOOK_EVERY: Duration = Duration::from_millis(5);
 
@@ -32,8 +33,16 @@ impl SessionTable {
         connections: &mut dyn Connections,
     ) -> Option<Time> {
         let is_due = |it: &mut Receipt| self.shared.stats.is_kept(it.copy) || now >= it.until;
-        while let Some(Receipt { session_id, .. }) = self.receipts.pop_front_if(is_due) {
-            connections.tell(session_id, &ToConsole::Own(Notice::Counted));
+        while let Some(Receipt { session_id, copy, .. }) = self.receipts.pop_front_if(is_due) {
+            let notice = match self.shared.stats.is_kept(copy) {
+                true => Notice::Counted,
+                false => Notice::Refused {
+                    reason: Refusal::NoQuorum,
+                    retry_after: LOOK_EVERY,
+                    edges: Vec::new(),
+                },
+            };
+            connections.tell(session_id, &ToConsole::Own(notice));
         }
         self.receipts.front().map(|_| now + LOOK_EVERY)
     }
