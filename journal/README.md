@@ -646,6 +646,8 @@ Each entry says how a bug showed, what caused it, what was tried and what the fi
 | [920](bug-920-list-under-an-old-leader-stops-edges.md) | While 0.5 led, a list stopped upgraded edges in control groups |
 | [942](bug-942-branch-token-outlasts-a-rollback.md) | A branch's token went on getting a build that the branch had left |
 | [943](bug-943-what-the-fleets-fixes-left.md) | What the fixes to rollbacks, detours and moves left open |
+| [947](bug-947-moved-disk-counts-twice.md) | An edge that took over another's disk counted its downloads again |
+| [949](bug-949-repeated-forced-revocation.md) | A forced revocation that had exited 3 exited 1 when it was run again |
 | [950](bug-950-a-burst-keeps-a-link-cut.md) | Bursts of loss on one home's line kept a link cut long after its trouble |
 | [951](bug-951-tcp-share-of-a-short-queue.md) | A download from a near server was left a third of a short queue's line |
 | [952](bug-952-stop-just-after-a-join.md) | A download that was stopped just after a join kept that group |
@@ -654,3 +656,60 @@ Each entry says how a bug showed, what caused it, what was tried and what the fi
 | [959](bug-959-commands-that-are-run-again.md) | Three commands on keys and certificates that exited 0 wrongly |
 | [980](bug-980-head-with-no-body.md) | A gateway sends a head, and then no byte for over 10 s |
 | [981](bug-981-audit-excused-too-much.md) | The audit excused more than the manual does |
+| [1000](bug-1000-one-rule-for-a-backlog.md) | What a branch gives while its changes wait for the archive |
+| [1001](bug-1001-timed-rollback-left-its-builds.md) | A rollback that was set for later left its builds on the branch |
+| [1002](bug-1002-dropped-relay-in-an-outage.md) | A relay that the map had dropped got titles while the archive was down |
+| [1003](bug-1003-keys-in-7z-and-bare-deflate.md) | `publish` missed keys in 7z archives and in deflate streams with no header |
+| [1004](bug-1004-studio-is-told-of-anothers-file.md) | A studio was told that another had published its file |
+| [1005](bug-1005-tunnel-to-an-ipv6-address.md) | A URL with an IPv6 address could not be published through a proxy |
+| [1006](bug-1006-withdrawing-a-branch.md) | `withdraw` of a branch's name exited 0 |
+| [1007](bug-1007-four-faults-of-publishing-that-stay.md) | Four faults of publishing that stay open |
+| [1030](bug-1030-ban-at-a-clone.md) | Edges missed a ban for 3 s after their clones had confirmed it |
+| [1031](bug-1031-misled-by-a-leader-that-wakes.md) | An edge that was never paused served by the word of a leader that had just woken |
+| [1032](bug-1032-ban-lapses-with-its-voters.md) | A ban that waited for the archive lapsed under `continue-without` |
+| [1033](bug-1033-lost-place-leads-nowhere.md) | With the archive's old place lost, a fleet with no voter to spare stopped between its restarts |
+| [1034](bug-1034-followed-archive-and-spare-edge.md) | Bugs 946 and 948, of the spare edge and the followed archive |
+| [1035](bug-1035-excuses-that-were-left.md) | The fleet's seeds still excused more than they had to |
+| [1036](bug-1036-removal-in-an-outage.md) | `remove-edge` passed an edge whose vote the fleet needed until its archive was back |
+| [1037](bug-1037-edges-with-no-vote-were-not-missed.md) | `status --wait` exited 0 with most edges down and none to spare |
+| [1038](bug-1038-copies-were-given-before-they-were-read.md) | A new disk could miss a removed edge's counts for good |
+| [1039](bug-1039-paused-voters-served-as-they-woke.md) | Voters that had been paused served without a later ban as they woke |
+| [1040](bug-1040-needless-calls-in-a-slow-start.md) | A start from a slow archive waited for calls that it did not need |
+| [1041](bug-1041-what-the-last-tester-of-the-fleet-left.md) | A removal that strands the fleet, and a damaged file of bans |
+| [1060](bug-1060-numbers-taken-for-titles.md) | Three answers still took a title's number for its identity |
+| [1061](bug-1061-unasked-repair-did-harm.md) | The repair that `get` makes unasked could do harm |
+| [1062](bug-1062-seeded-test-drew-no-failed-write.md) | The seeded test of "verified" drew no failed write |
+| [1063](bug-1063-c-library-aborted-without-memory.md) | The C library ended its application when memory ran out |
+| [1064](bug-1064-slow-decode-was-a-silence.md) | A slow decode left a console with neither data nor a refusal |
+| [1065](bug-1065-slow-disk-takes-over-128-mib.md) | A download to a slow disk takes more than 128 MiB |
+| [1066](bug-1066-killed-download-was-in-its-own-way.md) | A download that was killed as it started was in its own way |
+| [1067](bug-1067-thread-started-with-no-memory.md) | The C library started threads with no memory left |
+| [1090](bug-1090-one-layout-passed-for-one-game.md) | A build replaced another game that had the same layout |
+| [1091](bug-1091-revoked-token-cut-a-wait-short.md) | A stranger's revoked token cut short the wait after a bad token |
+| [1092](bug-1092-idle-title-lost-its-renewal.md) | A gateway lost an idle title's renewal behind eight later tokens |
+| [1093](bug-1093-paused-twin-lost-its-grace.md) | A client that paused lost its grace once its twin had finished |
+| [1094](bug-1094-rename-replaced-a-save-on-exfat.md) | On a disk with no hard links, a rename replaced a file that had just been made |
+| [1095](bug-1095-called-off-preload-kept-the-lock.md) | A preload that was called off kept the hotfix out of its folder |
+| [1096](bug-1096-install-waited-for-a-pulled-build.md) | An install of a branch waited for a build that had been pulled |
+| [1097](bug-1097-paused-gateway-needed-a-second-place.md) | In a full fleet, a gateway that missed a second cut its response |
+| [1098](bug-1098-header-renewal-needs-a-second-place.md) | In a full fleet, a header's token can't be renewed at a gateway |
+| [1099](bug-1099-tests-of-relays-and-gateways-on-starved-cores.md) | Three tests of relays and gateways fail on starved cores |
+| [1100](bug-1100-wait-for-a-token-was-called-an-expiry.md) | A download that a rollback stopped was told that its token had expired |
+| [1101](bug-1101-moved-game-was-taken-for-a-deleted-one.md) | A game that was moved to a deleted one's path was taken for that |
+| [1120](bug-1120-stale-folder-renews-an-edge.md) | An old copy of the fleet's folder gave an edge a certificate that was revoked already |
+| [1121](bug-1121-alerts-miss-lost-changes.md) | No alert fired for a fleet that had lost changes |
+| [1122](bug-1122-confirmed-ban-exits-3.md) | `revoke` exited 3 for a ban that had long been confirmed |
+| [1123](bug-1123-revoke-from-afar.md) | `revoke` takes over 15 s from afar |
+| [1124](bug-1124-only-sender-reads-as-healthy.md) | A link's only sender that missed it read as healthy |
+| [1125](bug-1125-starved-sites-both-send.md) | Two sites that could not reach each other both sent a channel |
+| [1126](bug-1126-counts-through-a-death.md) | Bytes and completions were left out or counted twice when an edge died or paused |
+| [1127](bug-1127-half-a-replacement.md) | `replace-edge` made only its first half while the archive was down |
+| [1128](bug-1128-delayed-add-edge.md) | An interrupted `add-edge` undid a later one |
+| [1129](bug-1129-three-untrue-answers.md) | Three commands on edges that answered wrongly |
+| [1150](bug-1150-refusals-came-late-in-a-tunnel.md) | A tunnel to a slow home could be silent for over 10 s |
+| [1151](bug-1151-sigpipe-ends-the-application.md) | The C library ended its application with SIGPIPE |
+| [1152](bug-1152-forked-child-keeps-locks-and-groups.md) | A forked child kept a folder locked, and a cancelled download in its groups |
+| [1153](bug-1153-downloads-that-get-nothing-keep-the-line.md) | Downloads that got nothing kept the line from the others |
+| [1154](bug-1154-waiting-consoles-fill-a-small-edge.md) | Waiting consoles took every place of a small edge |
+| [1155](bug-1155-update-verifies-a-folder-that-was-replaced.md) | An update called a folder verified, though another had taken its path |
+| [1156](bug-1156-silences-of-a-starved-run.md) | The silences of a starved run of `choked-edges` |

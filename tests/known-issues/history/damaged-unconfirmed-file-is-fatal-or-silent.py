@@ -1,11 +1,10 @@
 #!/usr/bin/env python3
-"""One flipped bit in `history-unconfirmed` makes `continue-without` drop the folder's ban without a word.
+"""One flipped bit in `history-unconfirmed` made `continue-without` drop the folder's ban without a word. That is mended.
 
 1. With edge 2 off and the archive away, withdraw a title. One bit of the file flips (CONTROL=1: none does).
 2. Lose edges 0 and 1, bring the archive and edge 2 back, and go on without the two.
 
-Expected: the title stays withdrawn, or the command says that the file is damaged. With the top bit flipped instead,
-`continue-without` fails and every later command says "save it as UTF-8", and none writes the file afresh.
+Expected: the title stays withdrawn, or the command says that the file is damaged.
 """
 
 from pathlib import Path

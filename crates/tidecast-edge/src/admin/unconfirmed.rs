@@ -4,11 +4,12 @@
 //! from the folder's copy, since they may yet lose their slots.
 
 use std::fs;
+use std::io::ErrorKind;
 use std::path::PathBuf;
 
 use tidecast_fleet::node::CURRENT_FOR;
 use tidecast_fleet::{Chain, LocalCopy, Place};
-use tidecast_trust::{FleetDir, read_text, write_private};
+use tidecast_trust::{FleetDir, write_private};
 use tokio::time::{Instant, sleep};
 
 use super::Error;
@@ -20,7 +21,7 @@ pub(super) async fn keep(fleet: &FleetDir, confirmed: &Chain, head: Place) -> Re
     if confirmed.contains(head) && !file(fleet).exists() {
         return Ok(());
     }
-    let mut chain = with_kept(confirmed.clone(), fleet)?;
+    let mut chain = with_kept(confirmed.clone(), read(fleet)?.unwrap_or_default());
     let mut patience = Instant::now() + CURRENT_FOR;
     while !chain.contains(head) && Instant::now() < patience {
         let (after, before) = (chain.head().slot.min(head.slot - 1), chain.head());
@@ -39,11 +40,14 @@ pub(super) async fn keep(fleet: &FleetDir, confirmed: &Chain, head: Place) -> Re
     // Another command may have got further meanwhile.
     let copy = LocalCopy::open(fleet.path())?;
     let confirmed = copy.chain(&fleet.archive_key()?)?;
-    let kept = with_kept(confirmed.clone(), fleet)?;
+    let lines = read(fleet)?;
+    let (is_whole, kept) =
+        (lines.is_some(), with_kept(confirmed.clone(), lines.unwrap_or_default()));
     if chain.contains(confirmed.head()) && !kept.contains(chain.head()) {
         let lines = chain.after(confirmed.head().slot).map(|sealed| hex::encode(sealed) + "\n");
-        write_private(&file(fleet), &String::from_iter(lines))?;
-    } else if kept.head() == confirmed.head() {
+        let lines = String::from_iter(lines);
+        write_private(&file(fleet), &format!("{}\n{lines}", blake3::hash(lines.as_bytes())))?;
+    } else if is_whole && kept.head() == confirmed.head() {
         // If it stays, it only adds nothing.
         fs::remove_file(file(fleet)).ok();
     }
@@ -57,22 +61,39 @@ pub(super) fn chain(fleet: &FleetDir) -> Result<Option<Chain>, Error> {
     }
     let confirmed = LocalCopy::chain_in(fleet.path(), &fleet.archive_key()?)?;
     let head = confirmed.head();
-    Ok(Some(with_kept(confirmed, fleet)?).filter(|chain| chain.head() != head))
+    let lines = read(fleet)?.ok_or_else(|| {
+        Error::Refused(format!(
+            "{} is damaged, so its bans can't be handed on. Move it aside, run this again, and then repeat each ban that was not confirmed",
+            file(fleet).display()
+        ))
+    })?;
+    Ok(Some(with_kept(confirmed, lines)).filter(|chain| chain.head() != head))
 }
 
 /// An entry opens only in its own slot, so those that are confirmed by now are skipped.
-fn with_kept(mut chain: Chain, fleet: &FleetDir) -> Result<Chain, Error> {
-    let text = match read_text(&file(fleet)) {
-        Err(_) if !file(fleet).exists() => String::new(),
-        text => text?,
-    };
-    for sealed in text.lines().filter_map(|line| hex::decode(line).ok()) {
+fn with_kept(mut chain: Chain, lines: String) -> Chain {
+    for sealed in lines.lines().filter_map(|line| hex::decode(line).ok()) {
         chain.push(sealed.into()).ok();
     }
-    Ok(chain)
+    chain
 }
 
-/// It has a sealed entry on each line, in hex.
+/// The lines of entries, unless they are damaged.
+fn read(fleet: &FleetDir) -> Result<Option<String>, Error> {
+    let bytes = match fs::read(file(fleet)) {
+        Ok(bytes) => bytes,
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Some(String::new())),
+        Err(error) => {
+            return Err(Error::Refused(format!("can't read {}: {error}", file(fleet).display())));
+        }
+    };
+    let text = String::from_utf8_lossy(&bytes);
+    let is_whole =
+        |(hash, lines): &(&str, &str)| *hash == blake3::hash(lines.as_bytes()).to_string();
+    Ok(text.split_once('\n').filter(is_whole).map(|(_, lines)| lines.into()))
+}
+
+/// Its first line is the hash of the others, each of which has a sealed entry in hex.
 fn file(fleet: &FleetDir) -> PathBuf {
     fleet.path().join("history-unconfirmed")
 }
