@@ -706,6 +706,7 @@ Each entry says how a bug showed, what caused it, what was tried and what the fi
 | [1127](bug-1127-half-a-replacement.md) | `replace-edge` made only its first half while the archive was down |
 | [1128](bug-1128-delayed-add-edge.md) | An interrupted `add-edge` undid a later one |
 | [1129](bug-1129-three-untrue-answers.md) | Three commands on edges that answered wrongly |
+| [1132](bug-1132-what-testers-found-in-counts-and-alerts.md) | What a new tester found in counts, alerts and readiness |
 | [1150](bug-1150-refusals-came-late-in-a-tunnel.md) | A tunnel to a slow home could be silent for over 10 s |
 | [1151](bug-1151-sigpipe-ends-the-application.md) | The C library ended its application with SIGPIPE |
 | [1152](bug-1152-forked-child-keeps-locks-and-groups.md) | A forked child kept a folder locked, and a cancelled download in its groups |
