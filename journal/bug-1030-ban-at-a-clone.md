@@ -14,7 +14,7 @@
 | Serve only under a lease from the archive | That would cover a clone that can't reach the archive, but every outage of the archive would stop all downloads. |
 | Make every change wait | A grant that the other copy lacks for 3 s only gives a refusal, and each part of a build would take 3 s. |
 
-**Cost.** `withdraw`, the removal of a token key, the revocation of a certificate and a put-off take 3 s to return. They act as soon as before.
+**Cost.** `withdraw`, the removal of a token key, the revocation of a certificate and a put-off take 3 s to return. They act as soon as before. A withdrawal that is repeated later does not wait again. At first it did, and the case `long-history-slows-a-start-from-a-bucket` could no longer make its 2,100 entries in time.
 
 **What is left.** A copy whose archive is slow or out of reach stops later, which is the manual's limit. It gets the same inputs as a fleet with no clone whose archive is down, and that must go on serving. The simulation still gives the other copy 3 s for a change that takes nothing away.
 

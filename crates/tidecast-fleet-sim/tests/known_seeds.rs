@@ -47,3 +47,10 @@ fn no_command_puts_off_a_release_that_its_own_fleet_has_confirmed() {
 fn no_second_history_begins_after_disks_and_the_archive_go_back_in_turn() {
     play(&[2701153170, 2701177333]);
 }
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "serves without the confirmed entry")]
+fn no_edge_misses_its_clones_change_after_pauses_and_hidden_rollbacks() {
+    play(&[3301110495]);
+}

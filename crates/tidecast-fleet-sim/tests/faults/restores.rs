@@ -195,6 +195,8 @@ fn only_a_change_that_takes_something_away_waits_for_clones() {
         (publish("patch"), false),
         (Edit::Reschedule(title(), 5000), true),
         (Edit::Reschedule(title(), 4000), false),
+        (Edit::Withdraw(title()), true),
+        (Edit::Withdraw(title()), false),
         (revoke("thief"), true),
         (unrevoke("thief"), false),
     ] {

@@ -267,6 +267,8 @@ impl State {
             Edit::Publish(name, Title { release_at: Some(at), .. })
             | Edit::Reschedule(name, at) => puts_off(name, at),
             Edit::SetBranch { releases, .. } => releases.iter().any(|(it, at)| puts_off(it, at)),
+            // A repeat has only what is left of the first one's wait for clones.
+            Edit::Withdraw(name) => self.catalogue.titles.get(name).is_some_and(|it| !it.withdrawn),
             _ => edit.is_ban(),
         }
     }
