@@ -714,3 +714,4 @@ Each entry says how a bug showed, what caused it, what was tried and what the fi
 | [1154](bug-1154-waiting-consoles-fill-a-small-edge.md) | Waiting consoles took every place of a small edge |
 | [1155](bug-1155-update-verifies-a-folder-that-was-replaced.md) | An update called a folder verified, though another had taken its path |
 | [1156](bug-1156-silences-of-a-starved-run.md) | The silences of a starved run of `choked-edges` |
+| [1157](bug-1157-woken-edge-lacks-its-clones-grant.md) | An edge that woke served for a moment without its clone's grant |

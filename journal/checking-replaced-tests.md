@@ -59,3 +59,35 @@ A reader who wrote none of it went through every changed test again. It found th
 | Three of the simulation's excuses were written into the manual's limits. | They are open bugs in the README instead. |
 
 The reader also saw two older excuses that are wider than that row: once clones exist, a waking machine has 5 s, and any late lockout passes. The six commits on folders up to 56ceb626 came after the reading.
+
+## From d9cfeab6 to 928d678d, and the six commits on folders up to 56ceb626
+
+A reader who wrote none of it went through the changed tests, checkers, models and scripts, the audit, the manual and the README's known issues. Nothing was run. The six commits on folders weakened no test.
+
+| Weaker | What became of it |
+|---|---|
+| Two scripts of rollbacks were deleted, for unit tests that could not run on the old code. | Both are back, and must pass. |
+| The fleet's checker took its 2 s and 3 s from the code that it checks. | It has its own limits again, and a ban's wait has an upper bound. |
+| Hidden rollbacks fell from one fault in three to one in seven of the runs with clones. | They are one in three again. |
+| `continue-without` keeps its victims off 9 s longer if there is an offer to make. Once a disk has been harmed, harm to the archive can excuse a ban that a quorum lacks. | Both stand, and [are recorded](bug-1035-excuses-that-were-left.md). |
+| The excuse for a silence moved from seed 37 to two others, unrecorded, and only one was checked. | Only 1222 is excused, and 37 must pass. Nobody has shown that the silence of 1222 is old. |
+| The audit began to accept exit code 3, and its first drill then checked nothing of such a ban. | Both drills hold that ban to be in force, with planted breaches. |
+| Five new tests of known issues could fail for another reason: a header's renewal, a late relay, a repeater's rate, another studio's file, and a thread with no memory. | Each now checks its set-up or the kind of its failure first. |
+| `paused-voter-serves-a-withdrawn-title.py` passed if its downloads failed for any reason. | The same download must first succeed. |
+| `c-library-aborts-when-a-limit-falls.py` sets no limit, and passes, if no row comes by multicast. | Its set-up now fails then. Nobody else has checked that. |
+| Only the manual said that the C library still ends its application if its reserve runs out. | The README lists it. It has no test. |
+
+Two sentences of the manual promise less. `watch` could change nothing, and now sets one gauge on the edges, which is a recorded cost. A rollback took effect in any outage of the archive, and now waits if its build is withdrawn or put off. Before, such a rollback left the branch giving nothing.
+
+Each row that left the known issues has a fix with a test, or a narrower row. Two leave something that has no row. A clone whose archive is slow can still miss a ban, which was already a limit in the manual. The bans in a damaged `history-unconfirmed` are still lost, though `continue-without` now refuses and says to repeat them. Its script accepts that refusal.
+
+| As strict | Why |
+|---|---|
+| The fleet's other excuses | Each is narrower than at d9cfeab6 or the same, and more kinds of ban are checked. Two were narrowed and then widened again when seeds failed: a hidden image has 25 s for its keys, and an edge that starts among such images has their 3 s. |
+| The studio's model | It lets fewer moves take a release back, and plays removals too. |
+| A wait for a decode, a revoked token after a bad one, an IPv6 address behind a proxy, and a studio's copy of another's file | Each asserted the old behaviour, and its replacement asserts the new one. |
+| A repeated forced revocation, a report that dies with its edge, and a key in bare deflate | Each had been expected to fail. Its replacement must pass, and tries more cases. |
+| The line's cap, hostile builds, a waiting console's grace, and a move of the archive | Only their set-up changed. |
+| The seeded test of verified files | Its 16 seeds keep their draws, and 16 more add failed writes. |
+| An edge that starts as others are rolled back | It may now admit nobody, where it had 2 s. |
+| `tunnel-silences-slow-home.py` | It is back, at the promise's 64 kbit/s. It had 60 when it was deleted. |

@@ -12,7 +12,7 @@ import resource
 from pathlib import Path
 
 from c_lib import prepare, publish_pack, start_example
-from folders_lib import CONTROL, MB, bug, end, fine, main, sh
+from folders_lib import CONTROL, MB, bug, end, fine, main, need, sh
 
 
 def body():
@@ -21,9 +21,9 @@ def body():
     for attempt in range(2):
         sh("sh", "-c", "rm -f pack pack.*")
         process = start_example()
-        if any(re.search(r"[1-9]\d* by multicast", line) for line in process.stdout):
-            used = int(Path(f"/proc/{process.pid}/statm").read_text().split()[0]) * resource.getpagesize()
-            resource.prlimit(process.pid, resource.RLIMIT_AS, (used + (40 if CONTROL else -5) * MB,) * 2)
+        need(any(re.search(r"[1-9]\d* by multicast", line) for line in process.stdout), "no row came by multicast")
+        used = int(Path(f"/proc/{process.pid}/statm").read_text().split()[0]) * resource.getpagesize()
+        resource.prlimit(process.pid, resource.RLIMIT_AS, (used + (40 if CONTROL else -5) * MB,) * 2)
         code, words = end(process)
         if code < 0:
             bug(f"signal {-code} ended the application at try {attempt + 1}: {words[-80:]}")
