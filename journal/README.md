@@ -715,3 +715,4 @@ Each entry says how a bug showed, what caused it, what was tried and what the fi
 | [1155](bug-1155-update-verifies-a-folder-that-was-replaced.md) | An update called a folder verified, though another had taken its path |
 | [1156](bug-1156-silences-of-a-starved-run.md) | The silences of a starved run of `choked-edges` |
 | [1157](bug-1157-woken-edge-lacks-its-clones-grant.md) | An edge that woke served for a moment without its clone's grant |
+| [1158](bug-1158-key-kept-by-a-late-leaders-time.md) | An edge kept a key too long by the time of a leader whose clocks had stood still |

@@ -54,3 +54,10 @@ fn no_second_history_begins_after_disks_and_the_archive_go_back_in_turn() {
 fn no_edge_misses_its_clones_change_after_pauses_and_hidden_rollbacks() {
     play(&[3301110495]);
 }
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "too long after it was committed")]
+fn no_edge_keeps_a_key_by_the_time_of_a_leader_whose_clocks_stood_still() {
+    play(&[3301186133]);
+}
