@@ -716,3 +716,4 @@ Each entry says how a bug showed, what caused it, what was tried and what the fi
 | [1156](bug-1156-silences-of-a-starved-run.md) | The silences of a starved run of `choked-edges` |
 | [1157](bug-1157-woken-edge-lacks-its-clones-grant.md) | An edge that woke served for a moment without its clone's grant |
 | [1158](bug-1158-key-kept-by-a-late-leaders-time.md) | An edge kept a key too long by the time of a leader whose clocks had stood still |
+| [1159](bug-1159-seeds-that-the-stricter-checker-fails.md) | Five more seeds that fail now that the checker excuses less |
