@@ -25,6 +25,18 @@ They were run in the same way on 7778b48a and eab84d27, after further changes to
 | | Unicast, % | 0.126, 0.127, 0.125 | 0.131, 0.136, 0.142 |
 | | Longest silence, s | 2.28, 2.32, 2.32 | 2.31, 2.20, 2.42 |
 
+They were run a third time on 7778b48a and e51293bf, after the changes to complaints, late decodes and last reports. All twelve runs exited 0 and kept every promise. The upstream peak after an outage is 7% higher than in 0.5, and the runs took 5% more CPU.
+
+| Scenario | Measure | 0.5 | After |
+|---|---|---|---|
+| `outage-recovery` | p99 stretch | 1.294, 1.299, 1.308 | 1.288, 1.305, 1.303 |
+| | Unicast, % | 0.172, 0.180, 0.252 | 0.183, 0.293, 0.271 |
+| | Longest silence, s | 2.49, 4.51, 3.74 | 3.19, 3.84, 4.10 |
+| | Peak upstream, packets a second | 4,672, 4,856, 5,040 | 5,102, 5,186, 5,205 |
+| `choked-edges` | p99 stretch | 1.155, 1.154, 1.153 | 1.154, 1.154, 1.155 |
+| | Unicast, % | 0.125, 0.121, 0.125 | 0.131, 0.140, 0.131 |
+| | Longest silence, s | 2.42, 2.30, 2.54 | 2.32, 2.38, 2.43 |
+
 [Reading a file back at its end](bug-612-early-read-back.md) and [one transaction for a folder](one-transaction-for-a-folder.md) have their own figures.
 
 ## A release morning
@@ -64,3 +76,5 @@ Of 100,000 fresh seeds from 2701090000, at 067162df, nine failed. [Bug 770](bug-
 | A second history was confirmed, after old disks and an old archive | 2701153170, 2701177333 |
 
 None of 100,000 fresh seeds from 2701200000 failed at a9e3a401. After their faults, 951 took over 10 s to settle. The model was made a little stricter about clones afterwards.
+
+The checker then came to [excuse much less](bug-1035-excuses-that-were-left.md), and the seeds to draw more. Two of 100,000 from 3301090000 failed at df660a36, and five of 100,000 from 3401090000 at 928d678d. They are open as bugs [1157](bug-1157-woken-edge-lacks-its-clones-grant.md), [1158](bug-1158-key-kept-by-a-late-leaders-time.md) and [1159](bug-1159-seeds-that-the-stricter-checker-fails.md).
