@@ -41,6 +41,8 @@ A second reader then checked the later changes, and what became of those six.
 
 `ban-stops-a-console-that-has-only-a-key-pass.py` took every answer to a pass for a key. Since a banned holder is now answered with a refusal, it leaves out the answers on which a console ends as banned. Nobody else has checked that change.
 
+`a_console_that_starts_later_takes_the_layers_that_its_home_already_gets` counted only while both consoles download. It now also bounds the whole run's copies at 2.5 titles, and its unicast. In 32 runs on starved cores the repeater sent 2.22 to 2.25. The old ratio of the whole run is not back, since it measures how late the second console starts.
+
 The simulation's first key epoch was fixed at one time. The trial `phases` now draws it, for 120 seeds and for the 16 of `faults` that once broke a promise. All pass.
 
 Promise 1 says that no other program has *changed* a file since it was read back, where 0.5 said *opened*. That is no weaker. In 0.5 the reading could be hours before the end, and that nobody had opened the file was only the way to know that nobody had changed it. The reading is now at the end.

@@ -37,6 +37,8 @@ They were run a third time on 7778b48a and e51293bf, after the changes to compla
 | | Unicast, % | 0.125, 0.121, 0.125 | 0.131, 0.140, 0.131 |
 | | Longest silence, s | 2.42, 2.30, 2.54 | 2.32, 2.38, 2.43 |
 
+`implosion`, `rotation`, `failover` and `overload` each ran once on 705ec013, two at a time on 16 cores each, with a development build. All exited 0, with p99 stretches of 1.115, 1.389, 1.114 and 3.361. They were not run on 0.5 for comparison.
+
 [Reading a file back at its end](bug-612-early-read-back.md) and [one transaction for a folder](one-transaction-for-a-folder.md) have their own figures.
 
 ## A release morning

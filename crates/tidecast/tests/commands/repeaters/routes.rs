@@ -39,7 +39,7 @@ fn share_a_router(bridge: &Bridge, address: &str) {
 #[test]
 fn a_console_that_starts_later_takes_the_layers_that_its_home_already_gets() {
     Bridge::run("192.0.2.", "/24", |bridge| {
-        let provider = Provider::new(bridge, "", 10);
+        let mut provider = Provider::new(bridge, "", 10);
         let home = provider.home(10);
         let repeater = within(&home.router, || provider.repeater(""));
         let first = provider.get(&home, "one");
@@ -55,6 +55,10 @@ fn a_console_that_starts_later_takes_the_layers_that_its_home_already_gets() {
         let [received, sent] = [0, 1].map(|at| after[at] - before[at]);
         println!("shared later: {:.2}", sent as f64 / received as f64);
         assert!(2 * sent > 3 * received, "{received} packets made {sent} copies");
+        // How long either is alone depends on the machine, but what the whole run wastes does not.
+        let copies = repeater.metric("sent_bytes_total") as f64 / 20e6;
+        assert!(copies < 2.5, "the repeater sent {copies} copies of the title");
+        assert!(provider.most_unicast() < 4_000_000);
     });
 }
 
