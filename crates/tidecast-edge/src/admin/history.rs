@@ -135,17 +135,16 @@ pub(super) async fn begin(
     archive.seed(&chain, ArchiveId::default()).await.map_err(unusable(&*store))
 }
 
-/// Compares the folder's copy with the fleet's history, and keeps the entries that it lacks
-/// if it `may_write` and can. A majority has `wait` to name the end of that history.
+/// Compares the folder's copy with the fleet's history. A majority has `wait` to name the end of that history.
 ///
-/// The edges are told of a loss, so that the alerts have the same verdict as the command.
+/// If it `may_write`, it keeps the entries that the folder lacks, and tells the edges of a loss for their alerts.
 pub(super) async fn compare(
     fleet: &FleetDir,
     wait: Duration,
     may_write: bool,
 ) -> Result<(), Error> {
     let outcome = follow(fleet, wait, may_write).await;
-    if let Err(Error::LostHistory(_)) = outcome {
+    if may_write && matches!(outcome, Err(Error::LostHistory(_))) {
         let tell = async |edge| ask_edge::<Done>(fleet, edge, &Request::NoteLoss {}).await;
         join_all(fleet.edges().iter().map(|edge| edge.id).map(tell).collect::<Vec<_>>()).await;
     }

@@ -1,10 +1,13 @@
 //! The fleet's folder as a cache of the edges, and a witness of the history.
 
 use std::fs;
+use std::thread::sleep;
+use std::time::Duration;
 
 use serde_json::json;
 use tidecast_testing::in_private_network;
 
+use crate::certificates::metrics;
 use crate::edges::{add_edge, fleet_on_loopback};
 use crate::harness::{Workdir, wait_for};
 use crate::rollbacks::{kill_edges, own_key, put_back, start_edge};
@@ -26,17 +29,21 @@ fn every_change_and_a_read_only_status_fail_on_a_fleet_that_has_lost_a_removal()
 
     let witness = || ["fleet/fleet.toml", "fleet/history"].map(|file| work.hash(file));
     let before = witness();
+    let mut watch = work.start("watch --fleet fleet --listen 127.0.0.1:0");
+    let page = page_of(&mut watch, "fleet at ");
+    wait_for("the page to show it", || {
+        figures(&work, &page)["concerns"].to_string().contains("has lost changes")
+    });
+    // An edge sets this gauge within 0.2 s of being told.
+    sleep(Duration::from_millis(500));
+    assert!(metrics(&work).contains("tidecast_lost_changes 0"), "watch has changed an edge");
     work.refuse("withdraw --fleet fleet patch", "has lost changes");
+    wait_for("the alert", || metrics(&work).contains("tidecast_lost_changes 1"));
     work.refuse("get --fleet fleet patch -o no", "withdrawn");
     let script = "mount --bind -o ro fleet fleet && ! $0 status --fleet fleet";
     wait_for("the loss to show", || {
         let arguments = ["-rm", "sh", "-c", script, env!("CARGO_BIN_EXE_tidecast")];
         work.tool("unshare", &arguments).contains("has lost changes")
-    });
-    let mut watch = work.start("watch --fleet fleet --listen 127.0.0.1:0");
-    let page = page_of(&mut watch, "fleet at ");
-    wait_for("the page to show it", || {
-        figures(&work, &page)["concerns"].to_string().contains("has lost changes")
     });
     assert_eq!(witness(), before);
 }
