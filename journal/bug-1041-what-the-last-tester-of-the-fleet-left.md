@@ -1,6 +1,6 @@
 # Bugs 1041 and 1042: a removal that strands the fleet, and a damaged file of bans
 
-**Found by** the tester of the fixes to the fleet. Each has a script in `tests/known-issues/history/`. Bug 1041 **stays open**: no fix has been tried, and its cause was not proved.
+**Found by** the tester of the fixes to the fleet. Each has a script in `tests/known-issues/history/`. Bug 1041 was [mended later](bug-1220-waiting-changes-of-voters.md), and the guess at its cause was wrong.
 
 | Bug | How it shows | Likely cause | New |
 |---|---|---|---|

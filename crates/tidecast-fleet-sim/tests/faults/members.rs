@@ -465,3 +465,62 @@ fn the_fleet_does_not_go_on_with_only_an_edge_that_is_being_removed() {
         }
     }
 }
+
+/// One removal waits for the archive, another edge of the three dies, and the archive returns.
+fn with_removal_held_up(leaving: usize, dead: usize) -> Cluster {
+    let mut fleet = fleet(3);
+    fleet.set_archive_up(false);
+    fleet.edit(0, Edit::RemoveEdge(EdgeId(leaving as u16))).unwrap();
+    fleet.stop(dead);
+    fleet.run_for(s(1.0));
+    fleet.set_archive_up(true);
+    fleet.confirm(revoke("thief"));
+    fleet
+}
+
+/// An edge takes consoles only while it hears most of its catalogue's voters.
+#[test]
+fn a_removed_edge_is_among_the_catalogues_voters_until_its_vote_has_gone() {
+    let fleet = with_removal_held_up(2, 1);
+    assert_eq!(fleet.node(0).catalogue().voters, [0, 1, 2].map(EdgeId).into());
+}
+
+#[test]
+fn a_dead_edge_can_be_removed_while_it_holds_up_the_removal_of_another() {
+    for (leaving, dead) in [(2, 1), (1, 2)] {
+        let mut fleet = with_removal_held_up(leaving, dead);
+        fleet.confirm(Edit::RemoveEdge(EdgeId(dead as u16)));
+        let is_alone = |it: &Cluster| it.node(0).confirmed().members.edges.len() == 1;
+        assert!(fleet.run_until(s(5.0), is_alone), "edge {dead} keeps its vote");
+        fleet.confirm(revoke("later"));
+    }
+}
+
+#[test]
+fn a_change_of_voters_that_waits_for_the_archive_is_called_off_if_its_voters_die() {
+    // The bans fill more than one step of the backlog.
+    for (edges, bans) in [(1, 0), (3, 0), (1, 20), (3, 20)] {
+        let mut fleet = fleet(edges);
+        let change = match edges {
+            1 => Edit::AddEdge(edge(fleet.add_machine())),
+            _ => Edit::RemoveEdge(EdgeId(2)),
+        };
+        fleet.start_all();
+        let stamp = fleet.stamp(0);
+        fleet.archive_latency = s(0.2);
+        fleet.begin(0, Call::Edit(stamp, change.into()));
+        let is_joint = |it: &Cluster| it.node(0).chain().state().members.voters.old.is_some();
+        assert!(fleet.run_until(s(10.0), is_joint));
+        fleet.set_archive_up(false);
+        (0..bans).for_each(|nth| _ = fleet.edit(0, revoke(&format!("early-{nth}"))).unwrap());
+        fleet.stop(1);
+        fleet.run_for(s(3.0));
+        assert_eq!(fleet.edit(0, revoke("thief")).unwrap().standing, Standing::InForce);
+        fleet.set_archive_up(true);
+        fleet.holds_for(20.0, |it| it.serves(0));
+        fleet.confirm(revoke("later"));
+        fleet.start(1);
+        let is_done = |it: &Cluster| !is_joint(it) && it.status(0).voters.len() == 2;
+        assert!(fleet.run_until(s(20.0), is_done));
+    }
+}

@@ -125,14 +125,16 @@ impl Members {
             |edge: &EdgeId| voters.iter().filter(|it| self.site(**it) == self.site(*edge)).count();
         let others = self.settled().map(|edge| edge.peer.id).filter(|id| !voters.contains(id));
         let gains = others.filter(|edge| is_up(*edge)).min_by_key(votes_beside);
-        let find = |is_it: &dyn Fn(EdgeId) -> bool| voters.iter().copied().find(|it| is_it(*it));
-        let loses = match find(&|voter| self.removed.contains(&voter)) {
+        // One that is down goes first, since the voters that are left may need the vote of one that is up.
+        let removed = voters.intersection(&self.removed).copied().min_by_key(|it| is_up(*it));
+        let loses = match removed {
             Some(removed) => Some(removed),
             None if voters.len() < MAX_VOTERS => gains.map(|_| None)?,
             None => {
                 let fewest = votes_beside(&gains?);
                 let most = voters.iter().copied().max_by_key(votes_beside);
-                Some(find(&is_dead).or(most.filter(|most| votes_beside(most) > fewest + 1))?)
+                let dead = voters.iter().copied().find(|it| is_dead(*it));
+                Some(dead.or(most.filter(|most| votes_beside(most) > fewest + 1))?)
             }
         };
         Some(voters.iter().copied().filter(|voter| Some(*voter) != loses).chain(gains).collect())

@@ -350,6 +350,7 @@ impl State {
         let serving = || members.settled().filter(|edge| edge.serves).map(|edge| edge.peer);
         catalogue.edges = serving().map(|peer| (peer.id, peer.console_address)).collect();
         catalogue.ipv6_edges = serving().filter_map(|it| Some((it.id, it.ipv6_address?))).collect();
-        catalogue.voters = &members.voters.new - &members.removed;
+        // A removed edge counts until its vote has gone, as the fleet's majority may rest on it.
+        catalogue.voters = members.voters.new.clone();
     }
 }

@@ -101,7 +101,7 @@ impl Node {
         true
     }
 
-    pub(super) fn holds(&self, member: &Member, now: Time) -> Holds {
+    fn holds(&self, member: &Member, now: Time) -> Holds {
         Holds {
             accepted: member.accepted.agreed.version,
             applied: member.applied.version.index,
@@ -116,25 +116,26 @@ impl Node {
         }
     }
 
-    pub(super) fn acknowledge(&mut self, to: EdgeId, host: &mut dyn Host) {
-        let Some(holds) = self.member.as_ref().map(|member| self.holds(member, host.now())) else {
-            return;
-        };
-        let Some(member) = &mut self.member else { return };
-        let Member { term, incarnation, .. } = *member;
-        let archive = self.saver.notes().archive;
-        let mut ack = Ack {
-            term,
+    /// An acknowledgement that answers no round, and gives no time.
+    pub(super) fn bare_ack(&self, member: &Member, now: Time) -> Ack {
+        Ack {
+            term: member.term,
             round: 0,
-            incarnation,
-            holds,
-            archive,
+            incarnation: member.incarnation,
+            holds: self.holds(member, now),
+            archive: self.saver.notes().archive,
             time: None,
             floor: None,
             room: self.room.into(),
-        };
+        }
+    }
+
+    pub(super) fn acknowledge(&mut self, to: EdgeId, host: &mut dyn Host) {
+        let Some(member) = &self.member else { return };
+        let mut ack = self.bare_ack(member, host.now());
+        let Some(member) = &mut self.member else { return };
         if let Some(following) = member.following.as_mut().filter(|it| it.leader == to) {
-            following.told = Some(holds);
+            following.told = Some(ack.holds);
             ack.round = following.round;
             let reading = self.clock.reading(following.heard, host.now());
             ack.time = reading.filter(|_| self.clock.is_seasoned());

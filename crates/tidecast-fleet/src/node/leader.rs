@@ -130,21 +130,11 @@ impl Node {
 
     fn count_answers(&mut self, host: &mut dyn Host) {
         let Some(member) = &self.member else { return };
-        let (holds, now) = (self.holds(member, host.now()), host.now());
+        let (ack, now) = (self.bare_ack(member, host.now()), host.now());
         let Some(leader) = &mut self.leader else { return };
-        let (term, round, incarnation) = (member.term, leader.round, member.incarnation);
-        let archive = self.saver.notes().archive;
+        let (holds, round) = (ack.holds, leader.round);
         let own = leader.followers.entry(self.id).or_default();
-        own.ack = Some(Ack {
-            term,
-            round,
-            incarnation,
-            holds,
-            archive,
-            time: None,
-            floor: None,
-            room: self.room.into(),
-        });
+        own.ack = Some(Ack { round, ..ack });
         own.heard = Some(now);
         own.bore_out = self.clock.at(now).map_or(0, |_| round);
 

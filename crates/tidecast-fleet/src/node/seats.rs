@@ -4,7 +4,10 @@
 //! is in the chain, since a cold start must know whom to count. It has four steps, and each is read off the state, so
 //! a new leader carries on: the entry "old and new" is confirmed, the group seats both sets, the entry "new" is
 //! confirmed, and the group drops the old seats. So a cold start's quorum always meets the group's.
+//!
+//! Until the first step is done, the entry "old" can call the change off. The group then never seats the new set.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use tidecast_wire::ids::EdgeId;
@@ -21,7 +24,7 @@ use crate::history::roster::{Members, Voters};
 
 /// An edge is given a seat or a vote only if it has answered within this long.
 const UP_WITHIN: Duration = Duration::from_millis(500);
-/// A removal counts on an edge that has been silent for less, as it may only be slow.
+/// A removal or a change of voters counts on an edge that has been silent for less, as it may only be slow.
 const DOWN_AFTER: Duration = Duration::from_millis(1500);
 /// A voter that is silent for this long is replaced. A restart takes less.
 const DEAD_AFTER: Duration = Duration::from_secs(20);
@@ -35,6 +38,9 @@ impl Node {
             true => &self.served.confirmed().members.voters,
             false => &self.chain.state().start.voters,
         };
+        let latest = &self.chain.state().members.voters;
+        let is_called_off = latest.old.is_none() && voters.old.as_ref() == Some(&latest.new);
+        let voters = if is_called_off { latest } else { voters };
         let holder = |edge| {
             let held = || present.iter().rev().find_map(|seats| *seats.get(&edge)?);
             self.up_to_date(edge, host.now()).map(|ack| ack.incarnation).or_else(held)
@@ -50,7 +56,14 @@ impl Node {
     pub(super) fn next_change_of_members(&self, host: &dyn Host) -> Option<Body> {
         let (applied, leader) = (&self.member.as_ref()?.applied, self.leader.as_ref()?);
         let (members, now) = (&self.chain.state().members, host.now());
-        let voters = &members.voters;
+        let (voters, confirmed) = (&members.voters, &self.served.confirmed().members);
+        // Nothing comes into force without most of the new set, so this waits for neither that nor the archive.
+        if voters.old.is_some()
+            && confirmed.voters.old.is_none()
+            && !self.are_most_up(voters.new.clone(), now)
+        {
+            return Some(Body::Voters(confirmed.voters.clone()));
+        }
         let is_up = |edge| self.up_to_date(edge, now).is_some();
         let is_dead = |edge| leader.silence(edge, now) > DEAD_AFTER;
         let body = if let Some(edge) = members.joining.iter().find(|edge| is_up(**edge)) {
@@ -74,17 +87,21 @@ impl Node {
         };
         let is_seated = applied.seats.len() == voters.sets().count()
             && applied.seats.iter().zip(voters.sets()).all(|(seats, set)| seats.keys().eq(set));
-        let is_ready = is_seated && *members == self.served.confirmed().members;
+        let is_ready = is_seated && members == confirmed;
         ((is_ready || host.breaks(Rule::JointVoters)) && self.archive.fault().is_none())
             .then_some(body)
     }
 
     /// Whether most of the voters that would be left without an edge are up.
     pub(super) fn can_spare(&self, members: &Members, edge: EdgeId, now: Time) -> bool {
+        let mut staying = &members.voters.new - &members.removed;
+        !staying.remove(&edge) || self.are_most_up(staying, now)
+    }
+
+    fn are_most_up(&self, edges: BTreeSet<EdgeId>, now: Time) -> bool {
         let is_up =
             |edge| self.leader.as_ref().is_some_and(|it| it.silence(edge, now) < DOWN_AFTER);
-        let mut staying = &members.voters.new - &members.removed;
-        !staying.remove(&edge) || Voters::of(staying).is_quorum(is_up)
+        Voters::of(edges).is_quorum(is_up)
     }
 
     /// The last answer of an edge that is up and has every confirmed entry.
