@@ -172,7 +172,8 @@ impl Cluster {
         let store = Arc::<MemoryStore>::default();
         from.retain(|index| {
             let [from, to] = [&self.machines[*index].store, &store].map(|it| self.place_of(it));
-            self.call(*index, Call::LeaveArchive(id, Some(Relocation { from, to }))).is_ok()
+            self.call(*index, Call::LeaveArchive(id, Some(Relocation { from, to, archive: id })))
+                .is_ok()
         });
         let copies = Vec::from_iter(from.iter().map(|index| self.node(*index).chain().clone()));
         let has_answered = |edge| {

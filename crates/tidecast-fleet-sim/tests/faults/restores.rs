@@ -253,6 +253,82 @@ fn the_folder_gives_them_no_grant_and_no_change_of_members() {
 }
 
 #[test]
+fn an_offered_ban_outlasts_an_earlier_grant_that_the_edge_fetches_after_the_offer() {
+    for restarts in [false, true] {
+        let mut fleet = fleet(5);
+        fleet.stop(3);
+        fleet.set_archive_up(false);
+        fleet.edit(0, unrevoke("thief")).unwrap();
+        fleet.run_for(s(1.0));
+        fleet.stop(4);
+        fleet.edit(0, revoke("thief")).unwrap();
+        fleet.keep_in_folder(0);
+        fleet.stop_all();
+        fleet.run_for(s(1.0));
+        fleet.set_archive_up(true);
+        fleet.start(3);
+        let lost = || [0, 1, 2].map(EdgeId).into();
+        let mut call = fleet.continue_without(3, lost());
+        fleet.run_for(s(3.0));
+        if restarts {
+            fleet.restart(3);
+            call = fleet.continue_without(3, lost());
+            fleet.run_for(s(1.0));
+        }
+        fleet.start(4);
+        fleet.wait(call).unwrap();
+        fleet.keeps_out("thief");
+    }
+}
+
+#[test]
+fn an_offer_keeps_no_timed_publish_from_returning_and_keeps_its_postponement() {
+    let mut fleet = fleet(3);
+    fleet.stop(2);
+    fleet.set_archive_up(false);
+    let Edit::Publish(name, mut title) = publish("patch") else { unreachable!() };
+    title.release_at = Some(4000);
+    fleet.edit(0, Edit::Publish(name.clone(), title)).unwrap();
+    fleet.run_for(s(1.0));
+    let without_postponement = fleet.machines[0].disk.clone();
+    fleet.edit(0, Edit::Reschedule(name.clone(), 5000)).unwrap();
+    fleet.keep_in_folder(0);
+    fleet.stop_all();
+    fleet.run_for(s(1.0));
+    fleet.set_archive_up(true);
+    fleet.start(2);
+    let call = fleet.continue_without(2, [0, 1].map(EdgeId).into());
+    fleet.wait(call).unwrap();
+    fleet.restart_with(0, without_postponement);
+    fleet.run_for(s(10.0));
+    let returned = fleet.node(2).catalogue().titles.get(&name);
+    assert_eq!(returned.map(|it| it.release_at), Some(Some(5000)));
+}
+
+#[test]
+fn an_edge_that_missed_a_move_back_home_asks_the_abandoned_place_no_more() {
+    let mut fleet = fleet(3);
+    let home = fleet.store.clone();
+    assert!(fleet.seed_archive(&[0, 1, 2], None));
+    let abandoned = fleet.store.clone();
+    fleet.stop(2);
+    assert!(fleet.seed_archive(&[0, 1], None));
+    *home.contents() = fleet.store.contents().clone();
+    for index in [0, 1] {
+        let archive = fleet.status(index).archive;
+        fleet.call(index, Call::LeaveArchive(archive, None)).unwrap();
+    }
+    fleet.store = home;
+    fleet.start(2);
+    fleet.settle();
+    fleet.stop(0);
+    let read = abandoned.contents().bytes_read;
+    fleet.run_for(s(5.0));
+    fleet.confirm(revoke("thief"));
+    assert_eq!(abandoned.contents().bytes_read, read);
+}
+
+#[test]
 fn an_edge_that_missed_a_second_move_still_finds_its_way_from_the_first() {
     let mut fleet = fleet(3);
     assert!(fleet.seed_archive(&[0, 1, 2], None));

@@ -40,15 +40,24 @@ impl Following {
         if request.is_checked {
             return self.follow(last.clone(), &last, &request).await;
         }
-        let told = request.relocation.as_ref().filter(|it| it.from == self.place);
-        let Some(told) = told.and_then(|it| self.step(&Trail::new(), it.to.clone(), &last)) else {
+        let relocation = request.relocation.as_ref().filter(|it| it.from == self.place);
+        let Some(told) = relocation.and_then(|it| self.step(&Trail::new(), it.to.clone(), &last))
+        else {
             return self.follow(Trail::new(), &last, &request).await;
         };
-        match self.follow(vec![told], &last, &request).await {
-            // The operator may have put the archive back in its old place, or left a later mark there.
+        // An archive that it was not told of may be back in the old place. No new config would then end the detour.
+        let [first, second] = match relocation.is_some_and(|it| it.archive < request.archive) {
+            true => [Trail::new(), vec![told]],
+            false => [vec![told], Trail::new()],
+        };
+        match self.follow(first, &last, &request).await {
+            // The archive, or a later mark, may be in the other place.
             Err(
-                fault @ (ArchiveError::Moved(_) | ArchiveError::Store(_) | ArchiveError::Replaced),
-            ) => self.follow(Trail::new(), &last, &request).await.map_err(|_| fault),
+                fault @ (ArchiveError::Moved(_)
+                | ArchiveError::Store(_)
+                | ArchiveError::Replaced
+                | ArchiveError::Empty),
+            ) => self.follow(second, &last, &request).await.map_err(|_| fault),
             other => other,
         }
     }

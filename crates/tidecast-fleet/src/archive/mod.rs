@@ -64,6 +64,9 @@ pub struct Relocation {
     pub from: String,
     /// The new place, as a mark in the old one would name it.
     pub to: String,
+    /// The archive that moved there. A later one may be elsewhere.
+    #[serde(default)]
+    pub archive: ArchiveId,
 }
 
 /// Why an archive can't be used.

@@ -127,6 +127,13 @@ impl Chain {
         self.place(place.slot) == Some(place)
     }
 
+    /// The last entry that both have.
+    pub(crate) fn fork_with(&self, other: &Self) -> Place {
+        let last = self.head().slot.min(other.head().slot);
+        let mut places = (0..=last).rev().filter_map(|slot| self.place(slot));
+        places.find(|place| other.contains(*place)).unwrap_or_default()
+    }
+
     /// Adds the next entry. Nothing changes if that fails.
     pub fn push(&mut self, sealed: Bytes) -> Result<(), BadEntry> {
         self.check_room(&sealed).map_err(|flaw| BadEntry { slot: self.head().slot + 1, flaw })?;

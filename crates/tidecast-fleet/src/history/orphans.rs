@@ -67,9 +67,7 @@ impl Chain {
 
     /// The titles that this history has published since it parted from the `winner`, and that can't return there.
     pub fn titles_lost_to(&self, winner: &Self) -> BTreeSet<Name> {
-        let mut places = (0..=self.head().slot).rev().filter_map(|slot| self.place(slot));
-        let fork = places.find(|place| winner.contains(*place)).unwrap_or_default();
-        let state = winner.state();
+        let (fork, state) = (self.fork_with(winner), winner.state());
         let lost = self.orphans(fork, winner).into_iter().filter_map(|(stamp, edit)| {
             let Edit::Publish(name, title) = edit else { return None };
             let listed = state.catalogue.titles.get(&name).filter(|it| !it.withdrawn);

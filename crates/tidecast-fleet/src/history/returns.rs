@@ -16,11 +16,16 @@ impl State {
             let mut both = [title.clone()].into_iter().chain(title.owner()).map(Subject::Title);
             both.any(|it| by(self.guard.last(&it)) > seen)
         };
+        let is_listed = |title: &Name| self.catalogue.titles.contains_key(title);
         let is_granted = |subject: &Subject| self.guard.last(subject).grant > seen;
         let cap = |title: &Name, at: &mut u64| *at = self.due_by_moves(title, seen).min(*at);
         match &mut restriction {
             Edit::Revoke(consoles) => {
                 consoles.retain(|it| !is_granted(&Subject::Console(it.clone())))
+            }
+            // The refusal notes the time, and the title can still return with it.
+            Edit::Reschedule(title, _) if !is_listed(title) => {
+                return Err(Rejection::UnknownTitle(title.clone()));
             }
             Edit::Reschedule(title, at) => cap(title, at),
             // The entry has the whole map, which an edge of 0.5 can set too.
@@ -29,7 +34,7 @@ impl State {
                 restriction = self.limited_map(lost).ok_or_else(nothing_left)?;
             }
             Edit::SetBranch { releases, .. } => {
-                releases.retain(|(title, _)| !is_undone(title, |it| it.timed));
+                releases.retain(|(title, _)| is_listed(title) && !is_undone(title, |it| it.timed));
                 releases.iter_mut().for_each(|(title, at)| cap(title, at));
             }
             _ => {}

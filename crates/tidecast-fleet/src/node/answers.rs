@@ -2,10 +2,8 @@
 //!
 //! An edge sends an edit to each leader in turn until its own chain shows a verdict, and gives up when the call does.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
-use bytes::Bytes;
 use tidecast_wire::ids::EdgeId;
 use tidecast_wire::time::Time;
 
@@ -20,7 +18,7 @@ use crate::copy::Notes;
 use crate::error::{Error, Rejection, edge_list};
 use crate::history::command::Command;
 use crate::history::edit::Edit;
-use crate::history::entry::{Place, Stamp};
+use crate::history::entry::Stamp;
 use crate::history::roster::Edge;
 use crate::history::state::State;
 
@@ -95,9 +93,7 @@ impl Node {
     pub(super) fn finish_calls(&mut self, host: &mut dyn Host) {
         let mut calls = std::mem::take(&mut self.calls.waiting);
         self.cold_start.given_up.clear();
-        if self.has_leader(host.now()) {
-            self.calls.offered = None;
-        }
+        self.review_offer(host.now());
         calls.retain(|number, waiting| {
             self.answer(waiting, host).map(|answer| host.answer(*number, answer)).is_none()
         });
@@ -183,27 +179,6 @@ impl Node {
                 Some(Err(Error::CantGoOn(refusal)))
             }
         }
-    }
-
-    /// Keeps what the entries take away, as orphans. A later entry that nobody has may have undone any grant.
-    fn take_offer(&mut self, after: Place, entries: &[Bytes]) {
-        let own = self.chain.head();
-        let earlier = self.calls.offered.take().filter(|it| it.contains(own) && it.contains(after));
-        let mut offered = earlier.unwrap_or_else(|| self.chain.clone());
-        if offered.contains(after) {
-            let mut lacking = entries.iter().skip((offered.head().slot - after.slot) as usize);
-            _ = lacking.try_for_each(|entry| offered.push(entry.clone()));
-        }
-        let known = BTreeSet::from_iter(self.saver.notes().orphans.iter().map(|it| it.0.id));
-        let mut orphans = offered.orphans(own, &self.chain);
-        orphans.retain(|(it, edit)| !matches!(edit, Edit::Publish(..)) && !known.contains(&it.id));
-        self.saver.cut(own.slot, Notes { orphans, ..Notes::default() });
-        self.calls.offered = Some(offered);
-    }
-
-    /// The last entry that it has, or has been offered since it had a leader.
-    pub(crate) fn offered_head(&self) -> Place {
-        self.calls.offered.as_ref().unwrap_or(&self.chain).head()
     }
 
     fn still_waiting(&self, now: Time) -> Option<String> {

@@ -22,6 +22,7 @@ mod group;
 mod host;
 mod leader;
 mod message;
+mod offers;
 mod proposals;
 mod reads;
 mod room;

@@ -25,6 +25,7 @@ impl Server {
         let to = place.filter(|place| *place != self.archive).map(|place| Relocation {
             from: self.archive.to_string(),
             to: place.seen_from(&self.archive),
+            archive: next,
         });
         agreed(self.fleet.leave_archive(next, to).boxed()).await.map(|()| Done {})
     }

@@ -1,11 +1,12 @@
 //! The calls that have yet to be answered.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tidecast_wire::time::Time;
 
 use crate::history::chain::Chain;
+use crate::history::entry::Place;
 use crate::history::state::State;
 use crate::node::call::{Call, Position, Standing};
 
@@ -17,8 +18,16 @@ pub struct Calls {
     pub waiting: BTreeMap<u64, Waiting>,
     pub orphans_sent: Sent,
     pub sent_at: Option<Time>,
-    /// The chain with the entries that have been offered so far.
-    pub offered: Option<Chain>,
+    pub offer: Option<Offer>,
+}
+
+#[derive(Clone)]
+pub struct Offer {
+    /// The edge's chain, with the entries that have been offered so far.
+    pub chain: Chain,
+    /// The last entry that the two shared when orphans were last made of the rest, and those orphans' IDs.
+    pub fork: Place,
+    pub ids: BTreeSet<u64>,
 }
 
 #[derive(Clone)]
@@ -40,6 +49,12 @@ pub struct Shown {
     pub index: u64,
     pub standing: Standing,
     pub position: Position,
+}
+
+impl Offer {
+    pub fn of(chain: Chain) -> Self {
+        Self { fork: chain.head(), chain, ids: BTreeSet::new() }
+    }
 }
 
 impl Sent {

@@ -1,5 +1,6 @@
 //! Keeping the local copy in step with the chain. Nothing waits for the disk but the word "in force".
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use rand::Rng;
@@ -97,6 +98,11 @@ impl Saver {
         self.writing.iter_mut().for_each(|writing| writing.reaches = writing.reaches.min(slot));
         self.notes.orphans.extend(orphans);
         self.notes.indexes.extend(indexes);
+        self.are_notes_new = true;
+    }
+
+    pub fn forget_orphans(&mut self, ids: &BTreeSet<u64>) {
+        self.notes.orphans.retain(|(stamp, _)| !ids.contains(&stamp.id));
         self.are_notes_new = true;
     }
 
