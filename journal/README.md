@@ -717,3 +717,8 @@ Each entry says how a bug showed, what caused it, what was tried and what the fi
 | [1157](bug-1157-woken-edge-lacks-its-clones-grant.md) | An edge that woke served for a moment without its clone's grant |
 | [1158](bug-1158-key-kept-by-a-late-leaders-time.md) | An edge kept a key too long by the time of a leader whose clocks had stood still |
 | [1159](bug-1159-seeds-that-the-stricter-checker-fails.md) | Five more seeds that fail now that the checker excuses less |
+| [1220](bug-1220-waiting-changes-of-voters.md) | An edge dies while a change of voters waits |
+| [1222](bug-1222-offers-and-an-abandoned-archive.md) | What the last changes to offers and moves broke |
+| [1280](bug-1280-watch-changed-the-edges.md) | `watch` changed a gauge on the edges |
+| [1300](bug-1300-restored-folder-forgot-a-studio.md) | A restored folder gave a new studio the names of one that it had forgotten |
+| [1301](bug-1301-build-listed-without-its-part.md) | `publish` exited 0 though the edges had lost a part of its build |

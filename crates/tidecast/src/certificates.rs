@@ -13,7 +13,7 @@ use tidecast_trust::units::Span;
 use tidecast_trust::{CERTIFICATE_LIFE, Certificate, FleetDir, Role, Serial};
 use tidecast_wire::ids::EdgeId;
 
-use crate::{FleetOption, note, plain_name, print_json, print_table, say};
+use crate::{FleetOption, note, plain_name, print_json, print_table, say, studios};
 
 const UNINFORMED: &str = "neither most edges nor the archive answer this folder, so a new certificate \
     may be revoked already";
@@ -33,7 +33,7 @@ pub enum Certificates {
     /// Write a folder from which another admin can run commands, or renew the certificate in it
     IssueAdmin(IssueAdmin),
     /// The same for a studio, which can see and change only the titles and branches named NAME-...
-    IssueStudio(IssueAdmin),
+    IssueStudio(IssueStudio),
     /// Shut certificates out of the fleet for good, open connections included
     Revoke(Revoke),
 }
@@ -71,6 +71,15 @@ pub struct IssueAdmin {
     dir: PathBuf,
     #[command(flatten)]
     life: Life,
+}
+
+#[derive(Args)]
+pub struct IssueStudio {
+    #[command(flatten)]
+    issue: IssueAdmin,
+    /// The names in use that start with the same word are no other studio's
+    #[arg(long)]
+    no_other_studio: bool,
 }
 
 #[derive(Args)]
@@ -124,8 +133,8 @@ impl Certificates {
         match self {
             Self::List { fleet, json } => list(&fleet.client()?.informed_folder(), json),
             Self::Renew(renew) => renew.run(),
-            Self::IssueAdmin(issue) => issue.run(Role::Admin),
-            Self::IssueStudio(issue) => issue.run(Role::Studio),
+            Self::IssueAdmin(issue) => issue.run(Role::Admin, |_| Ok(())),
+            Self::IssueStudio(issue) => issue.run(),
             Self::Revoke(revoke) => revoke.run(),
         }
     }
@@ -250,15 +259,23 @@ fn report_renewal(certificate: Option<Certificate>) -> Result<()> {
     Ok(say!("{holder} has the certificate {serial}, until {}", certificate.last_day())?)
 }
 
+impl IssueStudio {
+    fn run(self) -> Result<()> {
+        let prefix = format!("{}-", self.issue.name);
+        self.issue.run(Role::Studio, |fleet| {
+            studios::check_prefix(fleet, &prefix)?;
+            if self.no_other_studio { Ok(()) } else { studios::check_unowned_names(fleet, &prefix) }
+        })
+    }
+}
+
 impl IssueAdmin {
-    fn run(self, role: Role) -> Result<()> {
+    fn run(self, role: Role, check: impl FnOnce(&FleetDir) -> Result<()>) -> Result<()> {
         let ((mut fleet, _lock), holder) =
             (self.fleet.open_with_edges()?, format!("{}-{}", role.name(), self.name));
         admin::hear_archive(&mut fleet)
             .with_context(|| format!("nothing was issued, as {UNINFORMED}"))?;
-        if role == Role::Studio {
-            crate::studios::check_prefix(&fleet, &format!("{}-", self.name))?;
-        }
+        check(&fleet)?;
         ensure!(
             fleet.may_issue_into(&holder, &self.dir),
             "{} is neither empty nor the folder of {holder} in this fleet",

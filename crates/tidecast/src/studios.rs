@@ -1,7 +1,7 @@
 //! Which studio a name belongs to. A studio has every name that starts with its own and a hyphen.
 
-use anyhow::{Context, Result, ensure};
-use tidecast_edge::admin::Client;
+use anyhow::{Context, Result, bail, ensure};
+use tidecast_edge::admin::{self, Client};
 use tidecast_trust::{Certificate, FleetDir, Role};
 use tidecast_wire::ids::Name;
 
@@ -33,13 +33,42 @@ impl Studios {
 
     /// With no known owner, it is the name's first word, or in doubt, as many words as a studio's name may have.
     fn likely_owner<'a>(&'a self, name: &'a Name) -> Option<&'a str> {
-        let text = name.as_str();
-        let ends = text.match_indices('-').map(|it| it.0);
-        let mut prefixes =
-            ends.filter(|end| plain_name(&text[..*end]).is_ok()).map(|end| &text[..=end]);
+        let mut prefixes = possible_owners(name);
         self.owner(name)
             .or_else(|| if self.is_complete { prefixes.next() } else { prefixes.next_back() })
     }
+}
+
+/// The prefixes of the studios that could have a name, shortest first.
+fn possible_owners(name: &Name) -> impl DoubleEndedIterator<Item = &str> {
+    let text = name.as_str();
+    let ends = text.match_indices('-').map(|it| it.0);
+    ends.filter(|end| plain_name(&text[..*end]).is_ok()).map(|end| &text[..=end])
+}
+
+/// Whether two studios' prefixes differ, and one covers the other's names.
+fn overlap(one: &str, other: &str) -> bool {
+    one.starts_with(other) != other.starts_with(one)
+}
+
+/// Only the folder records studios, and it may be a backup or a copy. So a name with no known studio
+/// may have one, which a new studio must not overlap.
+pub fn check_unowned_names(fleet: &FleetDir, own: &str) -> Result<()> {
+    let studios = Studios::known_to(fleet)?;
+    if studios.prefixes.iter().any(|known| known == own) {
+        return Ok(());
+    }
+    let names = names_in_use(fleet).context("can't tell which names are in use")?;
+    for name in names.iter().filter(|name| studios.owner(name).is_none()) {
+        if let Some(other) = possible_owners(name).find(|other| overlap(own, other)) {
+            bail!(
+                "its names may overlap another studio's: {name} is in use, and a backup or a copy of this \
+                 folder would not know of a studio {}. If there is none, add --no-other-studio",
+                other.trim_end_matches('-')
+            );
+        }
+    }
+    Ok(())
 }
 
 /// The studio `kestrel` would cover every name of the studio `kestrel-forge`. One that is revoked keeps
@@ -49,7 +78,7 @@ pub fn check_prefix(fleet: &FleetDir, own: &str) -> Result<()> {
     let last_own = studios.iter().rposition(|studio| studio.prefix() == own);
     for (nth, studio) in studios.iter().enumerate() {
         let (holder, other) = (&studio.holder, studio.prefix());
-        if own.starts_with(&other) == other.starts_with(own) {
+        if !overlap(own, &other) {
             continue;
         }
         ensure!(revoked.contains(studio), "its names would overlap those of {holder}");
@@ -76,6 +105,9 @@ fn certificates(fleet: &FleetDir) -> Result<Vec<Certificate>> {
 
 fn names_in_use(fleet: &FleetDir) -> Result<Vec<Name>> {
     let client = Client::new(fleet)?;
+    if !client.has_majority() {
+        return Ok(admin::archived_names(fleet)?);
+    }
     let titles = client.committed_titles(None)?.into_iter().map(|title| title.name);
     Ok(titles.chain(client.committed_branches()?.0.into_keys()).collect())
 }

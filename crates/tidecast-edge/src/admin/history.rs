@@ -11,6 +11,7 @@ use tidecast_fleet::{
     with_deadlines,
 };
 use tidecast_trust::{ArchiveAddress, ArchiveKey, Credentials, EdgeConfig, FleetDir};
+use tidecast_wire::ids::Name;
 use tokio::runtime::Builder;
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep, timeout};
@@ -49,9 +50,20 @@ pub fn check_certificate(credentials: &Credentials) -> Result<(), Error> {
 /// Has a folder that too few edges have answered hear of revocations from the archive. Without them, it could
 /// issue a certificate that is revoked from the start.
 pub fn hear_archive(fleet: &mut FleetDir) -> Result<(), Error> {
-    if fleet.has_heard() {
-        return Ok(());
+    if !fleet.has_heard() {
+        let chain = archived(fleet)?;
+        fleet.hear_archive(chain.state().revoked_certificates.iter());
     }
+    Ok(())
+}
+
+/// The names of the titles and branches that the archive has.
+pub fn archived_names(fleet: &FleetDir) -> Result<Vec<Name>, Error> {
+    let catalogue = archived(fleet)?.state().catalogue.clone();
+    Ok(catalogue.titles.keys().chain(catalogue.branches.keys()).cloned().collect())
+}
+
+fn archived(fleet: &FleetDir) -> Result<Chain, Error> {
     let (store, key) = (open(fleet.archive()?, fleet)?, fleet.archive_key()?);
     let (archive, mut chain) = (Archive::new(store.clone(), &key), Chain::new(&key));
     let moves = on_own_runtime(async {
@@ -61,8 +73,7 @@ pub fn hear_archive(fleet: &mut FleetDir) -> Result<(), Error> {
     if chain.head().slot == 0 || !moves.is_empty() {
         return Err(Error::Refused(format!("the fleet's history is no longer in {store}")));
     }
-    fleet.hear_archive(chain.state().revoked_certificates.iter());
-    Ok(())
+    Ok(chain)
 }
 
 fn on_own_runtime<T>(work: impl Future<Output = Result<T, Error>>) -> Result<T, Error> {

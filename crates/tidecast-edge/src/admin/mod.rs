@@ -23,7 +23,9 @@ use std::time::Duration;
 
 pub use client::{BATCH, Ban, Client};
 pub use disk_faults::watch_disk;
-pub use history::{HISTORY_WAIT, check_archive_of, check_certificate, hear_archive};
+pub use history::{
+    HISTORY_WAIT, archived_names, check_archive_of, check_certificate, hear_archive,
+};
 pub use maintenance::Step;
 pub(crate) use protocol::WORST_LINKS;
 pub use protocol::{BuildIndex, PublishOptions, TimeOfDay};

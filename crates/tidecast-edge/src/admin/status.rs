@@ -129,6 +129,23 @@ impl Status {
         self.report(edge).is_none_or(|report| !report.fleet.only_votes)
     }
 
+    /// Whether it lists a title, which has enough good copies or needs none.
+    pub fn is_stored(&self, name: &Name) -> bool {
+        self.titles.iter().any(|title| title.name == *name && self.copies_lacking(title).is_none())
+    }
+
+    fn copies_lacking(&self, title: &TitleStatus) -> Option<String> {
+        let (members, name) = (self.members(), title.name.as_str());
+        let needed = majority(members.iter().filter(|edge| self.keeps_titles(**edge)).count());
+        let copies = title.sound_on().filter(|edge| members.contains(edge)).count();
+        match title.lost {
+            _ if title.withdrawn => None,
+            true => Some(format!("{name:?} to be published again, as no edge has a good copy")),
+            false if copies >= needed => None,
+            false => Some(format!("{needed} good copies of {name:?}, which has {copies}")),
+        }
+    }
+
     pub(super) fn describe(&self, edge: EdgeId) -> String {
         match self.report(edge) {
             Some(report) => format!("edge {edge} is in the state {:?}", report.condition()),
@@ -190,17 +207,7 @@ impl Status {
             Health::Filling => Some(format!("edge {} to fetch its titles", edge.id)),
             _ => None,
         });
-        let members = self.members();
-        let needed = majority(members.iter().filter(|edge| self.keeps_titles(**edge)).count());
-        let titles = self.titles.iter().filter(|title| !title.withdrawn).filter_map(|title| {
-            let copies = title.sound_on().filter(|edge| members.contains(edge)).count();
-            let name = title.name.as_str();
-            match title.lost {
-                true => Some(format!("{name:?} to be published again, as no edge has a good copy")),
-                false if copies >= needed => None,
-                false => Some(format!("{needed} good copies of {name:?}, which has {copies}")),
-            }
-        });
+        let titles = self.titles.iter().filter_map(|title| self.copies_lacking(title));
         let mut reports = self.edges.iter().flat_map(|edge| &edge.report);
         let key = reports.any(|it| it.health == Health::NoTokenKey).then(|| {
             "the operator to add a token key, as it trusts none: see `tidecast token-key`".into()

@@ -2,10 +2,10 @@
 
 use std::collections::BTreeSet;
 use std::fs;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
-use anyhow::Result;
-use tidecast_builds::{Index, Release};
+use anyhow::{Context, Result};
+use tidecast_builds::{Index, Part, Release};
 use tidecast_edge::admin::{self, BuildIndex, PublishOptions, Published, TitleStatus};
 use tidecast_fleet::HELD;
 use tidecast_wire::ids::Name;
@@ -36,13 +36,26 @@ impl Publisher<'_> {
         let preview = self.name.preview().filter(|_| choices.preload);
         let named = BTreeSet::from_iter(named.map(|part| part.name()).chain(preview.clone()));
         let mut sent = BTreeSet::from_iter(preview.clone());
-        for (part, path) in release.parts().iter().filter(|it| named.contains(&it.0.name())) {
+        let send = |(part, path): &(Part, PathBuf), release_at: Option<u64>| {
             // The leader gives a part its build's time. This one is for edges of 0.5.
             let release_at = release_at.filter(|_| part.owner == *self.name && part.key.is_none());
             let options = PublishOptions { release_at, ..self.options };
-            check_taken(put(self.client, (path, None), &part.name(), options))?;
-            sent.insert(part.name());
+            put(self.client, (path, None), &part.name(), options)
+        };
+        let mut confirmed = Vec::new();
+        for part in release.parts().iter().filter(|it| named.contains(&it.0.name())) {
+            let outcome = send(part, release_at);
+            confirmed.extend(outcome.is_ok().then_some(part));
+            check_taken(outcome)?;
+            sent.insert(part.0.name());
         }
+        // Edges can lose a part while the later ones are sent, or while the command is paused.
+        let send_lost = |release_at| {
+            let status = self.client.status();
+            let mut lost = confirmed.iter().filter(|(part, _)| !status.is_stored(&part.name()));
+            lost.try_for_each(|part| check_taken(send(part, release_at)))
+        };
+        send_lost(release_at)?;
         last_check()?;
         let put_index = |index: &Index, name: &Name, release_at| -> Result<_> {
             let (path, bytes) = (spool.join("index"), index.encode());
@@ -55,7 +68,9 @@ impl Publisher<'_> {
             check_taken(put_index(keyless, name, None)?)?;
         }
         let published = put_index(index, self.name, release_at)?;
-        Ok((parts::follow(self.client, self.name, published)?, sent))
+        let published = parts::follow(self.client, self.name, published)?;
+        send_lost(None).context("the build is listed, but the edges have lost a part of it")?;
+        Ok((published, sent))
     }
 
     pub(super) fn holds(&self, choices: &FolderOptions) -> bool {
