@@ -39,6 +39,11 @@ impl Lease {
         control(&self.0, libc::F_GETLEASE, 0) == libc::F_WRLCK
     }
 
+    /// Whether anybody has tried to write or cut it since.
+    pub fn has_met_writer(&self) -> bool {
+        control(&self.0, libc::F_GETLEASE, 0) == libc::F_UNLCK
+    }
+
     fn ask(file: Arc<File>) -> io::Result<Self> {
         // The usual signal ends a process. This one is ignored, and is sent only until the owner is cleared.
         if control(&file, F_SETSIG, libc::SIGURG) != 0

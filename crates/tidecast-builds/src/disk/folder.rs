@@ -15,8 +15,8 @@ use rustix::io::Errno;
 use tidecast_console::proof::{Proof, Synced};
 use twox_hash::XxHash3_64;
 
-use super::moves::move_if_free;
-use super::operations::{Change, Disk, FileStat, Proven, Room, Stat, Traces, User};
+use super::moves::{self, move_if_free};
+use super::operations::{Change, Disk, FileStat, GoOn, Proven, Room, Stat, Traces, User};
 use super::parents::Parents;
 use super::records::{self, if_present, replace};
 use super::{copies, extents, users};
@@ -45,6 +45,8 @@ pub struct Folder {
     synced: Option<Synced>,
     /// How many files have been proven.
     proofs: usize,
+    /// See [`Room::moves_by_copy`]. It is tried once.
+    moves_by_copy: Option<bool>,
     _lock: Option<Lock>,
 }
 
@@ -92,7 +94,8 @@ impl Folder {
     fn at(path: PathBuf, parents: Parents) -> Self {
         let (user, dirty) = (rustix::process::geteuid().as_raw(), BTreeSet::new());
         let (given, open) = (path.clone(), Vec::new());
-        Self { parents, path, given, user, open, dirty, synced: None, proofs: 0, _lock: None }
+        let (synced, proofs, moves_by_copy) = Default::default();
+        Self { parents, path, given, user, open, dirty, synced, proofs, moves_by_copy, _lock: None }
     }
 
     /// Its files are reached through a descriptor, but its record and every verdict go by its path.
@@ -166,7 +169,21 @@ impl Folder {
         dir.set_permissions(name, Permissions::from_mode(mode.into()))
     }
 
-    fn apply(&mut self, path: &str, change: Change) -> io::Result<()> {
+    fn perform(&mut self, path: &str, change: Change, go_on: GoOn) -> Result<()> {
+        self.note_change(path);
+        let (action, subject) = match change {
+            Change::Write(..) | Change::Resize(_) | Change::Punch(_) => ("write", path),
+            Change::SetMode(_) => ("set the mode of", path),
+            Change::MoveTo(to) if path.starts_with(WORK) => ("make", to),
+            Change::MoveTo(_) => ("move", path),
+            Change::Replace(to) => ("replace", to),
+            Change::MakeFolder | Change::Link(_) => ("make", path),
+            Change::Remove | Change::RemoveIfEmpty => ("remove", path),
+        };
+        self.apply(path, change, go_on).map_err(cant(action, subject))
+    }
+
+    fn apply(&mut self, path: &str, change: Change, go_on: GoOn) -> io::Result<()> {
         let (dir, name) = self.parents.of(path)?;
         if matches!(
             change,
@@ -191,8 +208,8 @@ impl Folder {
                     Change::MoveTo(_) => move_if_free(
                         self.parents.top(),
                         [path, to],
-                        (&dir, name),
-                        (&to_dir, to_name),
+                        ((&dir, name), (&to_dir, to_name)),
+                        go_on,
                     ),
                     _ => dir.rename(name, &to_dir, to_name),
                 }
@@ -314,17 +331,11 @@ impl Disk for Folder {
     }
 
     fn change(&mut self, path: &str, change: Change) -> Result<()> {
-        self.note_change(path);
-        let (action, subject) = match change {
-            Change::Write(..) | Change::Resize(_) | Change::Punch(_) => ("write", path),
-            Change::SetMode(_) => ("set the mode of", path),
-            Change::MoveTo(to) if path.starts_with(WORK) => ("make", to),
-            Change::MoveTo(_) => ("move", path),
-            Change::Replace(to) => ("replace", to),
-            Change::MakeFolder | Change::Link(_) => ("make", path),
-            Change::Remove | Change::RemoveIfEmpty => ("remove", path),
-        };
-        self.apply(path, change).map_err(cant(action, subject))
+        self.perform(path, change, &mut || true)
+    }
+
+    fn move_to(&mut self, path: &str, to: &str, go_on: GoOn) -> Result<()> {
+        self.perform(path, Change::MoveTo(to), go_on)
     }
 
     fn sync(&mut self) -> Result<()> {
@@ -336,10 +347,15 @@ impl Disk for Folder {
     }
 
     fn room(&mut self) -> Result<Room> {
-        let probe = tempfile::tempfile_in(self.path.join(WORK));
-        let room = probe.and_then(|probe| tidecast_console::Room::of(&probe));
-        let room = room.map_err(cant("find the free space of", self.path.display()))?;
-        Ok(Room { free: room.free, can_punch: room.can_punch })
+        let probe = || {
+            let room = tidecast_console::Room::of(&tempfile::tempfile_in(self.path.join(WORK))?)?;
+            let known = self.moves_by_copy;
+            let moves_by_copy = known.map_or_else(|| moves::take_copies(self.parents.top()), Ok)?;
+            io::Result::Ok(Room { free: room.free, can_punch: room.can_punch, moves_by_copy })
+        };
+        let room = probe().map_err(cant("find the free space of", self.path.display()))?;
+        self.moves_by_copy = Some(room.moves_by_copy);
+        Ok(room)
     }
 
     fn user_of(&mut self, files: &[&str]) -> Option<User> {

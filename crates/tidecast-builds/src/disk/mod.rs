@@ -11,5 +11,5 @@ pub mod users;
 
 pub use folder::Folder;
 pub use operations::{
-    Change, Disk, FileStat, Proven, Room, Stat, Traces, User, Walk, read_stream, remove_all,
+    Change, Disk, FileStat, GoOn, Proven, Room, Stat, Traces, User, Walk, read_stream, remove_all,
 };

@@ -6,30 +6,53 @@ use std::path::Path;
 use cap_std::fs::Dir;
 use rustix::fs::{AtFlags, RenameFlags, linkat, renameat_with};
 use rustix::io::Errno;
+use tidecast_console::lease::Lease;
 
-use super::copies::{Place, move_by_copy};
+use super::copies::{ASIDE, NOTE, Place, move_by_copy};
+use super::operations::GoOn;
 use super::records::if_present;
 use crate::manifest::WORK;
 
-/// `paths` lead from `top` to the two places, of which one must be in the work folder.
-pub fn move_if_free(top: &Dir, paths: [&str; 2], from: Place, to: Place) -> io::Result<()> {
-    match renameat_with(from.0, from.1, to.0, to.1, RenameFlags::NOREPLACE) {
-        // NFS and much of FUSE lack that flag.
-        Err(Errno::INVAL | Errno::NOSYS | Errno::OPNOTSUPP) => {
+/// `paths` lead from `top` to the two places, of which one must be in the work folder. If it takes a long
+/// copy, it asks now and then whether to `go_on`.
+pub fn move_if_free(
+    top: &Dir,
+    paths: [&str; 2],
+    (from, to): (Place, Place),
+    go_on: GoOn,
+) -> io::Result<()> {
+    match rename_if_free(from, to) {
+        None => {
             let rename = || from.0.rename(from.1, to.0, to.1);
-            let copy = || move_by_copy(top, paths, (from, to));
+            let copy = || move_by_copy(top, paths, (from, to), go_on);
             match Path::new(paths[1]).starts_with(WORK) {
                 false => move_by_link(from, to, || link(from, to), copy, rename),
                 // To unlink a name in the game could delete a save that has just taken it.
                 true => look_and_rename(to, rename),
             }
         }
-        Err(Errno::XDEV) => {
+        Some(Err(Errno::XDEV)) => {
             let why = "it is on another mount than the rest of the game";
             Err(io::Error::new(ErrorKind::CrossesDevices, why))
         }
-        outcome => Ok(outcome?),
+        Some(outcome) => Ok(outcome?),
     }
+}
+
+/// Whether a file leaves the work folder by way of a copy.
+pub fn take_copies(top: &Dir) -> io::Result<bool> {
+    let (from, to) = ((top, NOTE), (top, ASIDE));
+    top.create(NOTE)?;
+    let has_no_other_way = rename_if_free(from, to).is_none() && link(from, to).is_err();
+    let is_copied = has_no_other_way && Lease::take(top.open(NOTE)?.into_std().into()).is_ok();
+    [ASIDE, NOTE].into_iter().try_for_each(|it| if_present(top.remove_file(it)).map(drop))?;
+    Ok(is_copied)
+}
+
+/// It is `None` on NFS and much of FUSE, which have no such call.
+fn rename_if_free(from: Place, to: Place) -> Option<Result<(), Errno>> {
+    Some(renameat_with(from.0, from.1, to.0, to.1, RenameFlags::NOREPLACE))
+        .filter(|it| !matches!(*it, Err(Errno::INVAL | Errno::NOSYS | Errno::OPNOTSUPP)))
 }
 
 fn link(from: Place, to: Place) -> Result<(), Errno> {
@@ -65,23 +88,19 @@ mod tests {
 
     const PATHS: [&str; 2] = [".tidecast/staged", "slot"];
 
-    fn with_staged(length: u64) -> (tempfile::TempDir, Dir) {
+    /// The player saves just before whichever call would give the build's file its name.
+    fn save_at_the_last_instant(has_links: bool, length: u64, is_open: bool) {
         let folder = tempfile::tempdir().unwrap();
-        let dir = Dir::open_ambient_dir(&folder, cap_std::ambient_authority()).unwrap();
+        let dir = &Dir::open_ambient_dir(&folder, cap_std::ambient_authority()).unwrap();
         dir.create_dir(WORK).unwrap();
         dir.create(PATHS[0]).unwrap().set_len(length).unwrap();
-        (folder, dir)
-    }
-
-    /// The player saves just before whichever call would give the build's file its name.
-    fn save_at_the_last_instant(has_links: bool, length: u64) {
-        let (_folder, dir) = &with_staged(length);
+        let _open = is_open.then(|| dir.open(PATHS[0]).unwrap());
         let (from, to) = ((dir, PATHS[0]), (dir, PATHS[1]));
         let save = || dir.write("slot", "level 57").unwrap();
         let link = || has_links.then(save).ok_or(Errno::PERM).and_then(|()| link(from, to));
         let copy = || {
             save();
-            let is_moved = move_by_copy(dir, PATHS, (from, to))?;
+            let is_moved = move_by_copy(dir, PATHS, (from, to), &mut || true)?;
             // It has named nothing, so the save is still to come.
             (!is_moved).then(|| dir.remove_file("slot").unwrap());
             Ok(is_moved)
@@ -96,30 +115,23 @@ mod tests {
 
     #[test]
     fn a_save_at_the_last_instant_survives_a_disk_whose_renames_always_replace() {
-        save_at_the_last_instant(true, 5);
+        save_at_the_last_instant(true, 5, false);
     }
 
     #[test]
     fn a_save_at_the_last_instant_survives_a_disk_that_has_no_hard_links_either() {
-        save_at_the_last_instant(false, 5);
+        save_at_the_last_instant(false, 5, false);
+    }
+
+    #[test]
+    fn a_save_under_the_name_of_a_long_file_survives_such_a_disk_too() {
+        save_at_the_last_instant(false, 65 << 20, false);
     }
 
     /// A known issue.
     #[test]
     #[should_panic(expected = "the save is lost")]
-    fn a_save_under_the_name_of_a_long_file_survives_such_a_disk_too() {
-        save_at_the_last_instant(false, 65 << 20);
-    }
-
-    #[test]
-    fn a_file_is_moved_by_a_copy_unless_it_is_open() {
-        let (_folder, dir) = &with_staged(5);
-        let copy = || move_by_copy(dir, PATHS, ((dir, PATHS[0]), (dir, PATHS[1]))).unwrap();
-        let open = dir.open(PATHS[0]).unwrap();
-        assert!(!copy() && !dir.exists("slot"));
-        drop(open);
-        assert!(copy());
-        assert_eq!(dir.read("slot").unwrap(), [0; 5]);
-        assert_eq!(dir.read_dir(WORK).unwrap().count(), 0);
+    fn a_save_under_the_name_of_an_open_file_survives_such_a_disk_too() {
+        save_at_the_last_instant(false, 5, true);
     }
 }

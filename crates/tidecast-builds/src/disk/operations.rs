@@ -24,6 +24,10 @@ pub trait Disk {
     fn adopt(&mut self, folder: &str);
     /// A power cut may undo a change until [`Self::sync`] has returned.
     fn change(&mut self, path: &str, change: Change) -> Result<()>;
+    /// [`Change::MoveTo`]. A disk on which that takes long asks now and then whether to `go_on`, and fails if not.
+    fn move_to(&mut self, path: &str, to: &str, _go_on: GoOn) -> Result<()> {
+        self.change(path, Change::MoveTo(to))
+    }
     /// Makes every change so far durable.
     fn sync(&mut self) -> Result<()>;
     /// The room for more.
@@ -47,6 +51,9 @@ pub struct Traces {
     /// The records beside it, of which one may have been its own.
     pub records: Box<dyn Iterator<Item = Vec<u8>>>,
 }
+
+/// Says whether something that takes long should go on.
+pub type GoOn<'a> = &'a mut dyn FnMut() -> bool;
 
 /// Fills a buffer from an offset in a file, and returns whether it could.
 pub type Proven = Box<dyn FnMut(u64, &mut [u8]) -> bool>;
@@ -113,6 +120,8 @@ pub struct Room {
     pub free: u64,
     /// Whether files can have holes.
     pub can_punch: bool,
+    /// Whether a file needs room for a copy while it leaves the work folder.
+    pub moves_by_copy: bool,
 }
 
 /// A program that has a file open.

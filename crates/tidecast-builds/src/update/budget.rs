@@ -52,6 +52,9 @@ impl Budget {
 
         let is_staged = staged.last().expect("the target is the last");
         let mut reserve = room_to_commit((site, survey), (target, is_staged), &reclaim)?;
+        if room.moves_by_copy {
+            reserve += longest_moved(site, survey, target)?;
+        }
         if room.can_punch {
             let applied = gains[1..].iter_mut().zip(batches.iter().flat_map(|it| &it.needs.places));
             applied.for_each(|(gain, frame)| *gain += frame.end - frame.start);
@@ -83,6 +86,17 @@ impl Budget {
         let fits = peak + self.reserve + download <= self.free;
         frees.iter().take_while(|frees| fits && !**frees).count()
     }
+}
+
+/// Of the files that get their names, and those that would be put back if the update were refused.
+fn longest_moved(site: &mut Site, survey: &Survey, target: &Manifest) -> Result<u64> {
+    let mut longest = survey.wrong(target).map(|entry| entry.kind.size()).max().unwrap_or(0);
+    for place in survey.leaving.keys() {
+        if let Some(Stat::File(file)) = site.disk.stat(place)? {
+            longest = longest.max(file.size);
+        }
+    }
+    Ok(longest)
 }
 
 fn room_to_commit(

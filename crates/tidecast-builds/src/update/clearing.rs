@@ -300,7 +300,7 @@ fn rehouse(site: &mut Site, journal: &Journal, place: &str, slot: &str) -> Resul
         let is_reachable = is_folder(&mut site.disk, parent(place))?;
         let place = if is_reachable { place } else { name_of(place) };
         if let Refuge::Free(aside) = refuge(site, journal, (place, slot), |_| false)? {
-            site.disk.change(slot, Change::MoveTo(&aside))?;
+            site.rearrange(slot, Change::MoveTo(&aside))?;
             site.source.tell(Replaced { path: place.into(), kept_as: Some(aside) });
         }
     }

@@ -1,7 +1,7 @@
 //! The disk as an update may use it. No byte can be written, freed or deleted outside the work folder.
 
 use super::spelling::Spelling;
-use crate::disk::{Change, Disk, Proven, Room, Stat, Traces, User};
+use crate::disk::{Change, Disk, GoOn, Proven, Room, Stat, Traces, User};
 use crate::error::Result;
 use crate::manifest::{Manifest, WORK};
 
@@ -56,22 +56,25 @@ impl Disk for Guard<'_> {
     }
 
     fn change(&mut self, path: &str, change: Change) -> Result<()> {
-        let (path, to) = (&*self.spelling.of(path), &mut String::new());
-        let (change, harmed) = match change {
+        let spelled = &*self.spelling.of(path);
+        let harmed = match change {
             Change::Write(..) | Change::Resize(_) | Change::Punch(_) | Change::Remove => {
-                (change, Some(path))
+                Some(spelled)
             }
-            Change::Replace(replaced) => (change, Some(replaced)),
-            Change::MoveTo(new) => {
-                *to = self.spelling.of(new).into_owned();
-                (Change::MoveTo(to), Some(path).filter(|_| !is_in_work(new)))
-            }
+            Change::Replace(replaced) => Some(replaced),
+            Change::MoveTo(to) => return self.move_to(path, to, &mut || true),
             Change::SetMode(_) | Change::MakeFolder | Change::Link(_) | Change::RemoveIfEmpty => {
-                (change, None)
+                None
             }
         };
         assert!(harmed.is_none_or(is_in_work), "{harmed:?} was not claimed");
-        self.disk.change(path, change)
+        self.disk.change(spelled, change)
+    }
+
+    fn move_to(&mut self, path: &str, to: &str, go_on: GoOn) -> Result<()> {
+        let path = &*self.spelling.of(path);
+        assert!(is_in_work(path) || is_in_work(to), "{path:?} was not claimed");
+        self.disk.move_to(path, &self.spelling.of(to), go_on)
     }
 
     fn sync(&mut self) -> Result<()> {

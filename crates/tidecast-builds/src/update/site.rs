@@ -79,7 +79,13 @@ impl<'a> Site<'a> {
     pub fn rearrange(&mut self, path: &str, change: Change) -> Result<()> {
         let to = if let Change::MoveTo(to) = change { to } else { path };
         let before = self.disk.stat(path)?;
-        self.disk.change(path, change)?;
+        let (source, (stage, done, total), mut end) = (&mut *self.source, self.progress, None);
+        let mut go_on = || source.report(stage, done, total).map_err(|it| end = Some(it)).is_ok();
+        let outcome = match change {
+            Change::MoveTo(to) => self.disk.move_to(path, to, &mut go_on),
+            _ => self.disk.change(path, change),
+        };
+        end.map_or(outcome, Err)?;
         if let Some((stamp, hashes)) = self.seen.remove(&self.key(path))
             && let (Some(Stat::File(old)), Some(Stat::File(new))) = (before, self.disk.stat(to)?)
             && (old.stamp, old.written) == (stamp, new.written)

@@ -251,7 +251,7 @@ impl Disk for MemoryDisk {
     }
 
     fn room(&mut self) -> Result<Room, Error> {
-        Ok(Room { free: 1 << 40, can_punch: !self.has_no_holes })
+        Ok(Room { free: 1 << 40, can_punch: !self.has_no_holes, moves_by_copy: false })
     }
 
     fn user_of(&mut self, files: &[&str]) -> Option<User> {
