@@ -96,11 +96,18 @@ impl InPlaceSink {
         }
         self.unless_cancelled()?;
         let permissions = file.metadata()?.permissions();
+        // Linux must read a sector of which it writes a part, so an unreadable last one has to go first.
+        if let Some(last) = compared.length().min(layout.length()).checked_sub(1)
+            && !self.is_atomic
+            && (0..2).all(|_| file.read_exact_at(&mut [0], last).is_err())
+        {
+            file.set_len(last - last % layout.block_size() as u64)?;
+        }
         sector.iter().try_for_each(|(offset, bytes)| file.write_all_at(bytes, *offset))?;
         while let Some((offset, bytes)) = self.waiting.pop()? {
             file.write_all_at(&bytes, offset)?;
         }
-        if compared.length() != layout.length() {
+        if file.metadata()?.len() != layout.length() {
             file.set_len(layout.length())?;
         }
         if permissions.mode() & SET_ID != 0 {

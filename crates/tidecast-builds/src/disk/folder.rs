@@ -372,10 +372,10 @@ impl Disk for Folder {
     }
 
     fn record(&mut self) -> Result<Vec<u8>> {
-        let inner = if_present(self.parents.top().read(INNER_RECORD))
+        let inner = records::read(|| self.parents.top().read(INNER_RECORD))
             .map_err(cant("read", INNER_RECORD))?;
         let path = records::beside(&self.path);
-        let outer = || if_present(fs::read(&path)).map_err(cant("read", path.display()));
+        let outer = || records::read(|| fs::read(&path)).map_err(cant("read", path.display()));
         inner.map_or_else(|| Ok(outer()?.unwrap_or_default()), Ok)
     }
 

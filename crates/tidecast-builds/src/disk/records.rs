@@ -6,6 +6,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use rustix::fs::{XattrFlags, fgetxattr, fsetxattr};
+use rustix::io::Errno;
 
 use super::operations::Traces;
 
@@ -19,6 +20,14 @@ const MAX_NEIGHBOURS: usize = 16;
 /// The record stays outside, so that the folder is exactly what the studio published.
 pub fn beside(folder: &Path) -> PathBuf {
     folder.with_added_extension(EXTENSION)
+}
+
+/// A record that the disk has lost has no bytes, and is done without like one whose bytes are wrong.
+pub fn read(read: impl Fn() -> io::Result<Vec<u8>>) -> io::Result<Option<Vec<u8>>> {
+    match if_present(read().or_else(|_| read())) {
+        Err(error) if Errno::from_io_error(&error) == Some(Errno::IO) => Ok(Some(Vec::new())),
+        outcome => outcome,
+    }
 }
 
 pub fn replace(path: &Path, bytes: &[u8]) -> io::Result<()> {

@@ -113,8 +113,9 @@ fn room_to_commit(
         let is_claimed = survey.leaving.get(&old).is_some_and(|it| it.whose != Whose::Player);
         let may_write = (is_claimed || is_in_work(&old))
             && matches!(site.disk.stat(&old)?, Some(Stat::File(old)) if !old.is_shared);
-        match reclaim.has(&old) || can_punch && may_write && kept >= rest {
-            true => moved += kept.min(rest),
+        let is_mended = survey.is_worth_mending(entry);
+        match reclaim.has(&old) || can_punch && may_write && is_mended {
+            true => moved += if is_mended { rest } else { kept },
             false => copied += bytes_of(entry, |it| survey.is_kept[it] && !is_staged[it]),
         }
     }

@@ -64,7 +64,7 @@ impl Commit<'_, '_> {
         set_modes(self.site, self.target, self.survey)
     }
 
-    /// Brings a file's pieces together in the old file or the staged one, whichever has more of them.
+    /// Brings a file's pieces together in the old file or the staged one.
     /// Returns whether that is the old one. `copied` has the originals that are not freed yet.
     fn gather(&mut self, file: Entry, copied: &mut Vec<(String, Range<u64>)>) -> Result<bool> {
         let (old, staged) = (self.survey.old(self.site, file.path), self.work.staged(file));
@@ -72,7 +72,7 @@ impl Commit<'_, '_> {
         let may_change = kept > 0
             && is_in_work(&old)
             && matches!(self.site.disk.stat(&old)?, Some(Stat::File(old)) if !old.is_shared);
-        let stays = may_change && kept >= file.kind.size() - kept;
+        let stays = may_change && self.survey.is_worth_mending(file);
         let (is_there, from, to) = match stays {
             true => (&self.survey.is_kept[..], &staged, &old),
             false => (self.is_staged, &old, &staged),

@@ -4,14 +4,14 @@ use std::collections::HashSet;
 use std::rc::Rc;
 
 use super::route::Route;
-use super::site::Site;
+use super::site::{Site, UNREADABLE};
 use super::source::Stage;
 use super::supply::{Needs, Title, pieces_of};
 use super::survey::Survey;
-use super::work::make_folder;
-use crate::disk::{Disk, Stat, remove_all};
+use super::work::{Work, make_folder};
+use crate::disk::{Change, Disk, Stat, remove_all};
 use crate::error::Result;
-use crate::manifest::Manifest;
+use crate::manifest::{Entry, Manifest};
 use crate::pack::Buffers;
 
 /// The frames of one title that are to be applied.
@@ -47,18 +47,54 @@ pub fn find_staged(
         site.enter(Stage::Checking, numbers.iter().map(|it| build.entry(*it).kind.size()).sum());
         for file in numbers.into_iter().map(|number| build.entry(number)) {
             // A move that was cut short may have given it a name in the game, where it may be a save by now.
-            if matches!(site.disk.stat(&work.staged(file))?, Some(Stat::File(it)) if it.is_shared) {
+            let found = site.disk.stat(&work.staged(file))?;
+            if matches!(found, Some(Stat::File(it)) if it.is_shared) {
                 remove_all(&mut site.disk, &work.staged(file))?;
             }
-            let mut staged = site.disk.prove(&work.staged(file))?;
+            let length = if let Some(Stat::File(it)) = found { it.size } else { 0 };
+            let (mut staged, mut worn_at) = (site.disk.prove(&work.staged(file))?, None);
             for piece in file.pieces() {
                 let found = site.hash_at(&mut staged, piece.offset, piece.len)?;
                 is_staged[piece.number] = found == build.hashes()[piece.number];
+                if found == UNREADABLE && staged.is_some() && piece.end() <= length {
+                    worn_at = Some(piece.offset);
+                }
+            }
+            drop(staged);
+            if let Some(offset) = worn_at {
+                stage_elsewhere(site, (&work, file), offset, &mut is_staged)?;
             }
         }
         Ok(is_staged)
     };
     builds.enumerate().map(find).collect()
+}
+
+/// Moves the sound pieces of a staged file to a new one, since to write an unreadable piece again may not mend it.
+/// The old one stays until the update ends, so that no other gets its bad sector.
+fn stage_elsewhere(
+    site: &mut Site,
+    (work, file): (&Work, Entry),
+    worn_at: u64,
+    is_staged: &mut [bool],
+) -> Result<()> {
+    let (staged, worn, mut bytes) = (work.staged(file), work.worn(file, worn_at), Vec::new());
+    site.disk.change(&staged, Change::Replace(&worn))?;
+    let can_punch = site.disk.room()?.can_punch;
+    for piece in file.pieces() {
+        site.advance(0)?;
+        bytes.resize(piece.len, 0);
+        let is_staged = &mut is_staged[piece.number];
+        *is_staged = *is_staged && site.disk.read(&worn, piece.offset, &mut bytes).is_ok();
+        if *is_staged {
+            site.disk.change(&staged, Change::Write(piece.offset, &bytes))?;
+        }
+        // A crash may lose some, which the full title then gives again.
+        if *is_staged && can_punch {
+            site.disk.change(&worn, Change::Punch(piece.offset..piece.end()))?;
+        }
+    }
+    Ok(())
 }
 
 /// What it takes to make these pieces of the target along the route.

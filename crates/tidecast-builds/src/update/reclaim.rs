@@ -78,6 +78,9 @@ impl Reclaim {
             for piece in file.pieces().filter(|piece| survey.is_kept[piece.number]) {
                 self.keep(&old, piece.offset..piece.end(), FOR_EVER);
             }
+            for offset in survey.unreadable.get(&file.number).into_iter().flatten() {
+                self.keep(&old, *offset..offset + PIECE, FOR_EVER);
+            }
         }
         Ok(())
     }

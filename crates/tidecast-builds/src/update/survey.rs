@@ -4,12 +4,13 @@ use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
 use super::claim::{Whose, claim};
 use super::journal::Journal;
-use super::site::Site;
+use super::room::bytes_of;
+use super::site::{Site, UNREADABLE};
 use super::source::Stage;
 use super::work::{TAKEN, slot};
 use crate::disk::{Change, Disk, Stat, Walk};
 use crate::error::{Error, Result};
-use crate::manifest::{Entry, Kind, Manifest, OWNER_MAY_ENTER, join};
+use crate::manifest::{Entry, Kind, Manifest, OWNER_MAY_ENTER, PIECE, join};
 
 /// Its paths are [places](super::spelling::Spelling::of).
 #[derive(Default, PartialEq)]
@@ -18,6 +19,9 @@ pub struct Survey {
     pub standing: Vec<Standing>,
     /// For each of its pieces, whether the [old file](Self::old) has it.
     pub is_kept: Vec<bool>,
+    /// By an entry's number, the offsets of the pieces of its old file that can't be read. They may never be
+    /// again, so that file is not written, and their room is not given to another.
+    pub unreadable: BTreeMap<usize, Vec<u64>>,
     /// The files and links that must give up their names.
     pub leaving: BTreeMap<String, Leaver>,
     /// The folders that the target lacks.
@@ -77,6 +81,12 @@ impl Survey {
 
     pub fn is_wrong(&self, entry: Entry) -> bool {
         matches!(self.standing[entry.number], Standing::Wrong | Standing::Absent)
+    }
+
+    /// Whether a file is best finished in its old one, which must be sound and have most of it.
+    pub fn is_worth_mending(&self, file: Entry) -> bool {
+        2 * bytes_of(file, |piece| self.is_kept[piece]) >= file.kind.size()
+            && !self.unreadable.contains_key(&file.number)
     }
 
     /// A path at which more than a mode must change.
@@ -156,6 +166,9 @@ impl Survey {
             if !wanted.is_empty() {
                 let old = site.hashes_if_file(&self.old(site, entry.path))?;
                 self.is_kept.extend(wanted.iter().zip(0..).map(|(it, at)| old.get(at) == Some(it)));
+                for (_, at) in old.iter().zip(0..).filter(|it| *it.0 == UNREADABLE) {
+                    self.unreadable.entry(entry.number).or_default().push(at * PIECE);
+                }
             }
         }
         Ok(folders)

@@ -56,6 +56,11 @@ impl Work {
         format!("{}/{}", self.0, file.number)
     }
 
+    /// A staged file that had an unreadable piece at this offset.
+    pub fn worn(&self, file: Entry, offset: u64) -> String {
+        format!("{}/worn-{}-{offset}", self.0, file.number)
+    }
+
     /// A folder in which to find out what the disk can hold.
     pub fn trials(&self) -> String {
         join(&self.0, "trials")

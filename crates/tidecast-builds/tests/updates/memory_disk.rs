@@ -31,6 +31,8 @@ pub struct MemoryDisk {
     pub linked: BTreeSet<usize>,
     /// Paths that can be neither moved nor read.
     pub stuck: BTreeSet<String>,
+    /// An inode, and a byte of it that can't be read even once it has been written anew.
+    pub worn: Option<(usize, u64)>,
 }
 
 #[derive(Clone, Default)]
@@ -121,9 +123,17 @@ impl MemoryDisk {
         }
     }
 
+    fn worn_byte(&self, path: &str) -> Option<u64> {
+        self.worn.filter(|it| Some(it.0) == self.inode(path)).map(|it| it.1)
+    }
+
     fn node(&self, path: &str) -> Option<&Node> {
         Some(&self.now.inodes[*self.now.names.get(path)?].0)
     }
+}
+
+fn covers(byte: Option<u64>, offset: u64, length: usize) -> bool {
+    byte.is_some_and(|it| (offset..offset + length as u64).contains(&it))
 }
 
 impl State {
@@ -191,16 +201,19 @@ impl Disk for MemoryDisk {
         buffer[..length].copy_from_slice(&rest[..length]);
         let cause = ErrorKind::UnexpectedEof.into();
         let short = Error::Disk { action: "read", path: path.into(), cause };
-        if length == buffer.len() && !self.stuck.contains(path) { Ok(()) } else { Err(short) }
+        let is_read = length == buffer.len() && !covers(self.worn_byte(path), offset, length);
+        if is_read && !self.stuck.contains(path) { Ok(()) } else { Err(short) }
     }
 
     fn prove(&mut self, path: &str) -> Result<Option<Proven>, Error> {
         let Some(Node::File(_, bytes)) = self.node(&self.spell(path)).cloned() else {
             return Ok(None);
         };
+        let worn = self.worn_byte(path);
         Ok(Some(Box::new(move |offset, buffer| {
             let found = bytes.get(offset as usize..offset as usize + buffer.len());
             found.map(|found| buffer.copy_from_slice(found)).is_some()
+                && !covers(worn, offset, buffer.len())
         })))
     }
 
@@ -224,6 +237,8 @@ impl Disk for MemoryDisk {
             Change::Resize(size) => self.edit(path, Edit::Resize(size as usize)),
             Change::Punch(range) => {
                 assert!(!self.has_no_holes);
+                let is_worn = self.worn_byte(path).is_some_and(|it| range.contains(&it));
+                assert!(!is_worn, "the next file would get the bad sector of {path}");
                 self.edit(path, Edit::Punch(range));
             }
             Change::SetMode(mode) => self.edit(path, Edit::SetMode(mode)),

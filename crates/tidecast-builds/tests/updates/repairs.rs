@@ -3,9 +3,10 @@
 use tidecast_builds::Error;
 use tidecast_builds::internals::{Change, Disk};
 
+use crate::memory_disk::MemoryDisk;
 use crate::player::Player;
 use crate::studio::Studio;
-use crate::tree::{MIB, Node, Tree};
+use crate::tree::{MIB, Node, Tree, noise};
 
 const ONE_FRAME: u64 = 3 * MIB as u64 + 1000;
 
@@ -118,5 +119,33 @@ fn so_is_one_in_a_folder_that_has_no_record() {
         Tree::default().file("save", "level 9").file("same", "same").write_to(&mut player.disk);
         player.get(&studio, 1);
         assert_eq!(player.tree(), new.clone().file("save.yours-1", "level 9"));
+    }
+}
+
+#[test]
+fn a_long_file_with_a_sector_that_stays_unreadable_is_made_elsewhere() {
+    let old = Tree::default().file("main.pak", noise(0, MIB).repeat(65));
+    let studio = Studio::publish(&[&old, &old.clone().edit("main.pak", |it| it[0] ^= 1)], 1);
+    for (wanted, has_no_holes) in [(0, false), (1, false), (1, true)] {
+        let mut player = Player::with(&studio, 0);
+        player.disk.has_no_holes = has_no_holes;
+        player.disk.worn = Some((player.disk.inode("main.pak").unwrap(), 5 * MIB as u64));
+        assert!(player.get_exactly(&studio, wanted).fetched <= ONE_FRAME);
+    }
+}
+
+#[test]
+fn so_is_a_new_file_that_has_been_given_such_a_sector() {
+    let studio = studio();
+    for has_no_holes in [false, true] {
+        let mut player = <Player>::default();
+        player.disk.has_no_holes = has_no_holes;
+        let mut wear_the_first_pack = |disk: &mut MemoryDisk| {
+            let staged = format!(".tidecast/{:.16}/0", studio.indexes[0].build);
+            disk.worn = disk.worn.or(disk.inode(&staged).map(|it| (it, 5 * MIB as u64)));
+        };
+        player.try_get_while(&studio, 0, &mut wear_the_first_pack).unwrap();
+        assert!(player.disk.worn.is_some() && player.costs.fetched <= ONE_FRAME);
+        assert_eq!(player.tree(), studio.trees[0]);
     }
 }
