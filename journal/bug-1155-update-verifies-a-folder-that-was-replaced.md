@@ -14,4 +14,4 @@ The new test then showed that a backup which is put back under a later build's r
 
 **Cost.** Two more calls for each sync. A folder that is moved during its update is left as after a crash, where it used to be finished under the wrong name. If it is then far from its record, the next update keeps the old build's changed files as the player's.
 
-**Test.** `a_folder_that_is_swapped_at_any_step_is_not_called_updated_and_both_can_be_updated_later`. The tester's two scripts failed before the fix and pass with it. The relative path has no test of its own in the project.
+**Test.** `a_folder_that_is_swapped_at_any_step_is_not_called_updated_and_both_can_be_updated_later`. The tester's two scripts failed before the fix and pass with it. The relative path has [tests of its own](bug-1264-leads-and-debts-of-the-c-library.md).

@@ -1,8 +1,11 @@
 #!/usr/bin/env python3
 """`publish` obeys HTTPS_PROXY (docs/operators/titles.md), here for a URL whose host is an IPv6 address.
 
-It must pass: the URL is published through the proxy, also after a redirection to it and from it.
+It must pass: the URL is published through the proxy, also after a redirection to it and from it, and with a TMPDIR
+that is too long for the path of a socket.
 """
+
+import os
 
 import clients_lib as lib
 import proxy_lib as proxy
@@ -18,6 +21,11 @@ for nth, hosts in enumerate([[V6], [V4, V6], [V6, V6, V4]]):
 done = proxy.publish(URL, "by-tls", "https://127.0.0.1:8443")
 if done.returncode != 0 or V6 not in proxy.TUNNELS:
     lib.verdict(True, f"Exit {done.returncode} through an https:// proxy: {done.stderr.splitlines()[-1:]}")
+os.environ["TMPDIR"] = os.path.abspath("long" * 30)
+os.mkdir(os.environ["TMPDIR"])
+done = proxy.publish(URL, "long-tmpdir", PROXY)
+if done.returncode != 0:
+    lib.verdict(True, f"Exit {done.returncode} with a long TMPDIR: {done.stderr.splitlines()[-1:]}")
 done = proxy.publish(URL, "never", "http://127.0.0.1:9")
 lib.verdict(
     done.returncode == 0 or "tunnel" not in done.stderr, f"With no proxy there: {done.stderr.splitlines()[-1:]}"

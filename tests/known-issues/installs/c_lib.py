@@ -9,11 +9,18 @@ from folders_lib import MB, noise, sh
 EXAMPLE = Path(__file__).resolve().parents[3] / "crates/tidecast-c/examples/download.cpp"
 
 
-def prepare():
-    """The library can't use the simulated network of `up`, so it gets a fleet on the loopback interface."""
+def flags():
     library = f"{sys.argv[2]}/lib"
-    flags = [f"-I{sys.argv[2]}/include", f"-L{library}", f"-Wl,-rpath,{library}", "-ltidecast"]
-    sh("c++", "-std=c++20", EXAMPLE, *flags, "-o", "download")
+    return [f"-I{sys.argv[2]}/include", f"-L{library}", f"-Wl,-rpath,{library}", "-ltidecast"]
+
+
+def prepare():
+    sh("c++", "-std=c++20", EXAMPLE, *flags(), "-o", "download")
+    start_real_fleet()
+
+
+def start_real_fleet():
+    """The library can't use the simulated network of `up`, so it gets a fleet on the loopback interface."""
     rates = "--backbone 2Gbit --slowest-line 25Mbit --fastest-line 200Mbit".split()
     sh(sys.argv[1], "init", "--dir", "real", *rates, "127.0.0.2")
     config = Path("real/edge-0/edge.toml")

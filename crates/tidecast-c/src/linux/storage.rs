@@ -185,6 +185,19 @@ mod tests {
     }
 
     #[test]
+    fn a_relative_scratch_path_follows_no_later_change_of_directory() {
+        unsafe extern "C-unwind" fn skip(_: *mut c_void, _: u64, _: *const u8, _: usize) -> c_int {
+            0
+        }
+        let (open, write, scratch_path) = (Some(hold_all as _), Some(skip as _), c"rows".as_ptr());
+        // SAFETY: a size and nullable pointers, of which the path ends in a zero byte.
+        let sink =
+            unsafe { OwnStorage::new(Storage { open, write, scratch_path, ..std::mem::zeroed() }) };
+        let kept = sink.ok().and_then(|sink| sink.scratch_path);
+        assert_eq!(kept, Some(std::env::current_dir().unwrap().join("rows")));
+    }
+
+    #[test]
     fn the_rows_of_a_storage_that_holds_every_block_stay_until_it_has_finished() {
         let folder = tempfile::tempdir().unwrap();
         let path = folder.path().join("rows");

@@ -3,8 +3,11 @@
 //! In its own tunnels, reqwest gives TLS such an address with its brackets, which fails. So the tunnel is made
 //! here, and reqwest reaches it through a Unix socket.
 
+use std::fs::File;
 use std::io;
+use std::os::fd::AsRawFd;
 use std::os::unix::fs::PermissionsExt;
+use std::os::unix::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex, PoisonError};
 
@@ -28,6 +31,7 @@ use tower_service::Service;
 pub struct Tunnel {
     runtime: Runtime,
     folder: TempDir,
+    open_folder: File,
     failure: Arc<Mutex<Option<Error>>>,
 }
 
@@ -48,7 +52,8 @@ impl Tunnel {
         // Only its owner can enter it, and so use the proxy's password.
         let folder =
             tempfile::Builder::new().permissions(PermissionsExt::from_mode(0o700)).tempdir()?;
-        let tunnel = Self { runtime, folder, failure: Arc::default() };
+        let open_folder = File::open(&folder)?;
+        let tunnel = Self { runtime, folder, open_folder, failure: Arc::default() };
         let mut connect = Connect::new(proxy.uri().clone(), to_proxy(proxy, authorities)?);
         if let Some(password) = proxy.basic_auth() {
             connect = connect.with_auth(password.clone());
@@ -74,7 +79,10 @@ impl Tunnel {
     }
 
     pub fn socket(&self) -> PathBuf {
-        self.folder.path().join("socket")
+        let path = self.folder.path().join("socket");
+        // A socket's path may have only about 100 bytes, and TMPDIR may take them all.
+        let short = |_| format!("/proc/self/fd/{}/socket", self.open_folder.as_raw_fd()).into();
+        SocketAddr::from_pathname(&path).map_or_else(short, |_| path)
     }
 
     /// Why the proxy gave no tunnel, if it did not.

@@ -1,0 +1,48 @@
+#!/usr/bin/env python3
+"""The C library ends its application, if portable receivers need more than its reserve once memory has run out.
+
+A launcher has taken all that its limit allows, and goes on making receivers.
+Expected: a call gives an error. With CONTROL=1 it makes only ten, which the reserve holds.
+Usage, as root: SCRIPT TIDECAST PREFIX
+"""
+
+import signal
+import subprocess
+from pathlib import Path
+
+from c_lib import flags, start_real_fleet
+from folders_lib import CONTROL, bug, fine, main, need, sh
+
+LAUNCHER = """
+#include <stdlib.h>
+#include <string.h>
+#include <sys/resource.h>
+#include <tidecast.h>
+
+int main(int count, char **words) {
+    tidecast_options options = {.size = sizeof options, .name = "pack", .token = "token"};
+    tidecast_receiver *receiver;
+    tidecast_status status = 0;
+    for (int made = 0; !status && made < atoi(words[2]); made++) {
+        status = tidecast_receiver_new(words[1], strlen(words[1]), &options, 0, &receiver);
+        setrlimit(RLIMIT_AS, &(struct rlimit){1, 1});
+    }
+    return status;
+}
+"""
+NO_MEMORY = 16
+
+
+def body():
+    start_real_fleet()
+    Path("launcher.c").write_text(LAUNCHER)
+    sh("cc", "launcher.c", *flags(), "-o", "launcher")
+    command = ["prlimit", "--core=0", "./launcher", Path("real/console.toml").read_text(), "10" if CONTROL else "99999"]
+    done = subprocess.run(command, capture_output=True, text=True, check=False)
+    if done.returncode == -signal.SIGABRT and "memory allocation" in done.stderr:
+        bug(f"the application was ended: {done.stderr.splitlines()[0]}")
+    need(done.returncode == (0 if CONTROL else NO_MEMORY), f"it gave {done.returncode}: {done.stderr}")
+    fine("the application lived")
+
+
+main(body)
