@@ -19,8 +19,8 @@ const STRETCH: usize = 32 << 10;
 /// So many of those may go to a decoder. Random bytes have about 25 that look right.
 const TRIES: usize = 256;
 
-/// The start of PEM, and the identifiers of Ed25519 and of elliptic curves in DER. An RSA key is no small file.
-const MARKS: [&[u8]; 3] = [b"BEGIN ", b"\x06\x03\x2b\x65\x70", b"\x2a\x86\x48\xce\x3d"];
+/// The start of PEM, a field of every JWK, and the identifiers of Ed25519 and of elliptic curves in DER. An RSA key is no small file.
+const MARKS: [&[u8]; 4] = [b"BEGIN ", b"\"kty\"", b"\x06\x03\x2b\x65\x70", b"\x2a\x86\x48\xce\x3d"];
 /// How long before a mark its stream may start, and how much of it is read.
 const BEFORE_A_MARK: usize = 1 << 10;
 const SMALL_FILE: usize = 4 << 10;

@@ -1,6 +1,7 @@
 //! Keeps the private keys of fleets, studios and login services out of what is published.
 
 mod bare_deflate;
+mod lzma;
 mod unpack;
 
 use std::path::{Path, PathBuf};

@@ -5,21 +5,26 @@ use std::io::{self, BufRead, BufReader, Cursor, Read, Seek, SeekFrom};
 use std::ops::Range;
 use std::path::Path;
 
+use deflate64::Deflate64Decoder;
 use flate2::bufread::{DeflateDecoder, GzDecoder, ZlibDecoder};
 use memchr::memmem::find_iter;
 use sevenz_rust2::{ArchiveReader, Password};
 use tidecast_trust::KeySearch;
 
-use super::bare_deflate;
+use super::{bare_deflate, lzma};
 
 const CHUNK_BYTES: u64 = 1 << 20;
 /// How each form starts. Zlib has a start for each of its levels.
-const MAGICS: [(&[u8], Form); 11] = [
+const MAGICS: [(&[u8], Form); 14] = [
     (b"\x1f\x8b\x08", Form::Gzip),
     (b"PK\x03\x04", Form::ZipEntry),
     (b"\x28\xb5\x2f\xfd", Form::Zstandard),
     (b"\xfd7zXZ\0", Form::Xz),
     (b"7z\xbc\xaf\x27\x1c", Form::SevenZip),
+    (b"\x5d\0", Form::Lzma { header: 5 }),
+    // In a .lzma file, the length follows the settings.
+    (b"\x5d\0", Form::Lzma { header: 13 }),
+    (b"LZIP\x01", Form::UsualLzma { header: 6 }),
     (b"BZh", Form::Bzip2),
     (b"\x04\x22\x4d\x18", Form::Lz4),
     (b"\x78\x01", Form::Zlib),
@@ -43,10 +48,30 @@ enum Form {
     Zstandard,
     Xz,
     SevenZip,
+    /// Its header starts with its settings.
+    Lzma {
+        header: usize,
+    },
+    UsualLzma {
+        header: usize,
+    },
     Bzip2,
     Lz4,
     Zlib,
     BareDeflate,
+}
+
+impl Form {
+    /// Any data has a short magic number often, and those places must not use up the false starts.
+    fn may_start(self, head: &[u8]) -> bool {
+        match self {
+            Self::Lzma { header } => {
+                lzma::has_likely_window(head) && lzma::may_start(head.get(header..))
+            }
+            Self::UsualLzma { header } => lzma::may_start(head.get(header..)),
+            _ => true,
+        }
+    }
 }
 
 /// The file at `path`, or with a `layer` above 0, something that is compressed in it.
@@ -92,6 +117,8 @@ impl Stream<'_> {
             let starts = find_iter(bytes, magic).take_while(|start| *start < done);
             self.open_each(form, starts, (bytes, offset), unpacked)?;
         }
+        let first = (offset == 0).then_some(0).into_iter();
+        self.open_each(Form::UsualLzma { header: 0 }, first, (bytes, offset), unpacked)?;
         // Whatever has a header is not searched again for the stream behind it.
         let mut known = Vec::from_iter(unpacked.iter().map(|it| it.1.clone()));
         known.sort_by_key(|range| range.start);
@@ -120,7 +147,7 @@ impl Stream<'_> {
             let (head, at) = (&bytes[start..], offset + start as u64);
             if false_starts == FALSE_STARTS {
                 break;
-            } else if at < until {
+            } else if at < until || !form.may_start(head) {
                 continue;
             }
             let length = match self.layer {
@@ -160,8 +187,6 @@ fn unpack(
     packed: &mut (impl BufRead + Seek),
     read: &mut dyn FnMut(&mut dyn Read) -> io::Result<()>,
 ) -> io::Result<()> {
-    const DEFLATE: u64 = 8;
-    let number = |at| Some(u64::from(u16::from_le_bytes(*head.get(at..)?.first_chunk()?)));
     match form {
         Form::Gzip => read(&mut GzDecoder::new(packed)),
         Form::Zlib => read(&mut ZlibDecoder::new(packed)),
@@ -170,14 +195,16 @@ fn unpack(
         Form::Bzip2 => read(&mut bzip2::bufread::BzDecoder::new(packed)),
         Form::Lz4 => read(&mut lz4_flex::frame::FrameDecoder::new(packed)),
         Form::Zstandard => read(&mut zstd::Decoder::with_buffer(packed)?.single_frame()),
-        // The header has the method at 8, and the lengths of the two fields that follow it at 26 and 28.
-        Form::ZipEntry => match [8, 26, 28].map(number) {
-            [Some(DEFLATE), Some(name), Some(extra)] => {
-                packed.seek(SeekFrom::Start(30 + name + extra))?;
-                read(&mut DeflateDecoder::new(packed))
-            }
-            _ => Ok(()),
-        },
+        Form::Lzma { header } => {
+            let settings = bytes_of(packed)?;
+            packed.seek(SeekFrom::Start(header as u64))?;
+            lzma::read(settings, packed, read)
+        }
+        Form::UsualLzma { header } => {
+            packed.seek(SeekFrom::Start(header as u64))?;
+            lzma::read(lzma::USUAL, packed, read)
+        }
+        Form::ZipEntry => unzip(head, packed, read),
         Form::SevenZip => {
             ArchiveReader::new_with_memory_limit(packed, Password::empty(), SEVEN_ZIP_KIB)
                 .and_then(|mut archive| {
@@ -186,6 +213,43 @@ fn unpack(
                 .map_err(io::Error::other)
         }
     }
+}
+
+/// An entry in bzip2, xz or Zstandard is found by its own magic number.
+fn unzip(
+    head: &[u8],
+    packed: &mut (impl BufRead + Seek),
+    read: &mut dyn FnMut(&mut dyn Read) -> io::Result<()>,
+) -> io::Result<()> {
+    const DEFLATE: u64 = 8;
+    const DEFLATE_64: u64 = 9;
+    const LZMA: u64 = 14;
+    let number = |at| Some(u64::from(u16::from_le_bytes(*head.get(at..)?.first_chunk()?)));
+    // The header has the method at 8, and the lengths of the two fields that follow it at 26 and 28.
+    let [Some(method @ (DEFLATE | DEFLATE_64 | LZMA)), Some(name), Some(extra)] =
+        [8, 26, 28].map(number)
+    else {
+        return Ok(());
+    };
+    packed.seek(SeekFrom::Start(30 + name + extra))?;
+    match method {
+        DEFLATE => read(&mut DeflateDecoder::new(packed)),
+        DEFLATE_64 => {
+            read(&mut Deflate64Decoder::with_buffer(&mut *packed))?;
+            // It may have read a word of the next entry's header.
+            packed.seek_relative(-8)
+        }
+        _ => {
+            // A version and the length of the settings come first.
+            let [_, _, _, _, settings @ ..] = bytes_of::<9>(packed)?;
+            lzma::read(settings, packed, read)
+        }
+    }
+}
+
+fn bytes_of<const N: usize>(stream: &mut impl Read) -> io::Result<[u8; N]> {
+    let mut bytes = [0; N];
+    stream.read_exact(&mut bytes).map(|()| bytes)
 }
 
 /// A file from an offset on, as if that were its start.

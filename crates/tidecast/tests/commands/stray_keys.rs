@@ -158,12 +158,68 @@ fn a_key_is_found_in_a_7z_archive_and_a_damaged_one_is_published() {
     work.run("publish --fleet fleet pack --name pack --unchecked");
 }
 
+/// Publishes each pack that Python makes around `pem`, the admin's key.
+fn assert_packs_are_refused(start: &str, packs: &[&str]) {
+    let (work, _up) = Workdir::with_fleet();
+    let read = "pem = open('fleet/admin.key', 'rb').read()";
+    for pack in packs {
+        println!("{pack}");
+        work.tool(
+            "python3",
+            &["-c", &format!("{read}\n{start}\nopen('pack', 'wb').write({pack})")],
+        );
+        work.refuse("publish --fleet fleet pack --name pack --unchecked", OURS);
+    }
+}
+
+#[test]
+fn a_key_is_found_in_lzma_of_each_kind_and_after_other_streams() {
+    let start = "import io, lzma, random, zipfile
+def alone(data): return lzma.compress(data, lzma.FORMAT_ALONE, preset=0)
+def bundled(data): return alone(data)[:5] + alone(data)[13:]
+def zipped(*entries):
+    with zipfile.ZipFile(file := io.BytesIO(), 'w', zipfile.ZIP_LZMA) as archive:
+        for nth, entry in enumerate(entries): archive.writestr(str(nth), entry)
+    return file.getvalue()
+noise = random.Random(1).randbytes(200)";
+    let packs = [
+        "alone(pem)[13:]",
+        "alone(noise) + alone(pem)",
+        "b'UnityFS' + bundled(noise) + bundled(pem)",
+        r"b'LZIP\x01\x17' + alone(pem)[13:]",
+        "zipped(noise, pem)",
+        "lzma.compress(noise * 9) + lzma.compress(pem * 9)",
+        // These have no mark at their ends, and the false starts are not used up.
+        "(bundled(noise)[:-5] + bytes(4096)) * 99 + bundled(pem + noise[:9])[:-5] + noise",
+        r"b'\x5d\0\0\0' * 999 + bundled(pem)",
+    ];
+    assert_packs_are_refused(start, &packs);
+}
+
+#[test]
+fn a_key_is_found_in_deflate64() {
+    // The block has the fixed codes, and starts by repeating a zero for a length that only Deflate64 has.
+    let start = r"def entry(text):
+    bits = '110' '00110000' '11000101' + '1' * 16 + '00000' + ''.join(f'{48 + it:08b}' for it in text) + '0' * 7
+    return b'PK\3\4' + bytes([0, 0, 0, 0, 9] + [0] * 21) + int(bits[::-1], 2).to_bytes((len(bits) + 7) // 8, 'little')";
+    assert_packs_are_refused(start, &["entry(b'first') + entry(pem)"]);
+}
+
+#[test]
+fn a_jwk_is_found_in_a_small_bare_stream() {
+    let start = r#"import base64, json, zlib
+seed = base64.urlsafe_b64encode(base64.b64decode(pem.splitlines()[1])[-32:]).decode().rstrip('=')
+fixed = zlib.compressobj(wbits=-15, strategy=zlib.Z_FIXED)
+jwk = fixed.compress(json.dumps({'kty': 'OKP', 'crv': 'Ed25519', 'd': seed}).encode()) + fixed.flush()"#;
+    assert_packs_are_refused(start, &["bytes(64) + jwk + bytes(64)"]);
+}
+
 /// A known issue. Neither the start of such a stream nor its settings can be told from its bytes.
 #[test]
 #[should_panic(expected = "the key was published")]
 fn a_key_is_found_under_any_compression() {
     let (work, _up) = Workdir::with_fleet();
-    build_with(&work, "xz --format=raw --lzma1 <fleet/admin.key >build/x");
+    build_with(&work, "(echo pack; xz --format=raw --lzma1 <fleet/admin.key) >build/x");
     let mut publish = work.start("publish --fleet fleet build --name game-1");
     assert!(!publish.end().success(), "the key was published");
 }
