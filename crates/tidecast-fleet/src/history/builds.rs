@@ -75,7 +75,8 @@ impl Builds<'_> {
         }
     }
 
-    fn call_off(&self, build: &Name, now: u64) -> Vec<Edit> {
+    /// The edits that call off each coming move to a build.
+    pub fn call_off(&self, build: &Name, now: u64) -> Vec<Edit> {
         let (mut branches, mut called_off) = (self.committed.branches.clone(), Vec::new());
         for (name, branch) in &mut branches {
             let next = branch.next.take_if(|next| next.build == *build && now < next.at);

@@ -66,6 +66,12 @@ impl Stamp {
     }
 }
 
+/// The ID of the verdict that follows this one's in one command. It is hashed, since an orphan has the next number.
+pub(crate) fn next_id(id: u64) -> u64 {
+    let hash = blake3::hash(&id.to_le_bytes());
+    u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash is longer"))
+}
+
 /// Tells an archive from those that it replaced. An edge refuses any below the highest that it has heard of.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct ArchiveId {

@@ -11,6 +11,7 @@ pub mod entry;
 mod fixture;
 mod guard;
 pub mod lists;
+mod lost_moves;
 pub mod memory;
 mod order;
 mod orphans;

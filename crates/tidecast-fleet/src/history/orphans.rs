@@ -38,8 +38,9 @@ impl Chain {
         for (slot, id, verdict) in verdicts {
             let stamped =
                 |seen, added| move |edit| (Stamp { seen, id: id.wrapping_add(added) }, edit);
-            let restriction =
-                verdict.restriction().and_then(|it| self.state().still_restricted(it));
+            let restriction = verdict
+                .restriction()
+                .and_then(|it| self.state().still_restricted(it, (winner.state(), fork.slot)));
             // A map grants too, so it yields to any other that has been set since the fork.
             let seen =
                 if matches!(restriction, Some(Edit::SetNetwork(_))) { fork } else { before_bans };
@@ -162,7 +163,7 @@ impl State {
         Some(Edit::Publish(name, Title { release_at, ..Title::clone(title) }))
     }
 
-    fn still_restricted(&self, mut restriction: Edit) -> Option<Edit> {
+    fn still_restricted(&self, mut restriction: Edit, winner: (&Self, u64)) -> Option<Edit> {
         let catalogue = &self.catalogue;
         let cap = |name: &_, at: &mut u64| {
             *at = catalogue.titles.get(name).and_then(|it| it.release_at).unwrap_or(*at).min(*at);
@@ -178,8 +179,8 @@ impl State {
             Edit::Revoke(consoles) => consoles.retain(|it| catalogue.revoked.contains(it)),
             Edit::Reschedule(name, at) => cap(name, at),
             Edit::SetNetwork(map) => is_undone = catalogue.network.as_ref() != Some(map),
-            Edit::SetBranch { name, branch, releases, .. } => {
-                *branch = catalogue.branches.get(name).cloned();
+            Edit::SetBranch { name, branch, now, releases } => {
+                *branch = self.branch_for(winner, name, (branch.is_none(), *now));
                 releases.iter_mut().for_each(|(title, at)| cap(title, at));
             }
             _ => {}

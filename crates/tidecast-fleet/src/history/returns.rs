@@ -4,13 +4,35 @@ use tidecast_wire::catalogue::{HELD, Title};
 use tidecast_wire::ids::Name;
 
 use super::edit::Edit;
+use super::entry::Verdict;
 use super::guard::{LastEdits, Subject, subjects};
+use super::lost_moves::held_back;
+use super::releases::Builds;
 use super::state::State;
 use crate::error::Rejection;
 
 impl State {
+    /// The verdicts on a restriction that returns, if the time of day is `now`.
+    pub(crate) fn take_back(
+        &self,
+        restriction: Edit,
+        seen: u64,
+        now: Option<u64>,
+    ) -> Result<Vec<Verdict>, Rejection> {
+        let builds = Builds { committed: &self.catalogue, served: &self.catalogue, state: self };
+        let sequels = match (&restriction, now) {
+            (Edit::SetBranch { name, branch, now, .. }, _) => {
+                Vec::from_iter(self.rollback(name, branch.as_ref(), *now))
+            }
+            (Edit::Withdraw(build), Some(now)) => builds.call_off(build, now),
+            _ => Vec::new(),
+        };
+        let first = Verdict::Reinstated(self.reinstate(restriction, seen)?);
+        Ok([first].into_iter().chain(sequels.into_iter().map(Verdict::Made)).collect())
+    }
+
     /// What is left of a restriction, without what has been undone since `seen`.
-    pub(crate) fn reinstate(&self, mut restriction: Edit, seen: u64) -> Result<Edit, Rejection> {
+    pub(super) fn reinstate(&self, mut restriction: Edit, seen: u64) -> Result<Edit, Rejection> {
         // What is done to a build is done to its parts.
         let is_undone = |title: &Name, by: fn(LastEdits) -> u64| {
             let mut both = [title.clone()].into_iter().chain(title.owner()).map(Subject::Title);
@@ -33,7 +55,10 @@ impl State {
                 let nothing_left = || Rejection::Overtaken(Subject::Network.to_string());
                 restriction = self.limited_map(lost).ok_or_else(nothing_left)?;
             }
-            Edit::SetBranch { releases, .. } => {
+            Edit::SetBranch { name, branch, now, releases } => {
+                if let Some(old) = self.catalogue.branches.get(name) {
+                    *branch = Some(held_back(old, branch.as_ref(), *now));
+                }
                 releases.retain(|(title, _)| is_listed(title) && !is_undone(title, |it| it.timed));
                 releases.iter_mut().for_each(|(title, at)| cap(title, at));
             }

@@ -13,7 +13,7 @@ use tidecast_wire::network_map::NetworkMap;
 
 use super::edit::Edit;
 use super::embargoes::Embargoes;
-use super::entry::{Appendix, ArchiveId, Body, Place, Stamp, Start, Verdict};
+use super::entry::{Appendix, ArchiveId, Body, Place, Stamp, Start, Verdict, next_id};
 use super::guard::Guard;
 use super::memory::SpareMemory;
 use super::roster::Members;
@@ -57,6 +57,8 @@ pub struct State {
     /// The slot of each title's last [missed](Self::miss) withdrawal, and that of its last such embargo, with the end of it.
     pub(super) missed_withdrawals: MapS<Name, u64>,
     pub(super) missed_embargoes: MapS<Name, (u64, u64)>,
+    /// The ID that the next verdict has if it goes with one that was reinstated.
+    sequel: Option<u64>,
     /// The slot in which each edit was decided, by its stamp's ID, with any refusal.
     pub(crate) decided: MapS<u64, (u64, Option<Arc<Rejection>>)>,
 }
@@ -126,7 +128,15 @@ impl State {
         {
             self.last_ban = slot;
         }
+        let is_sequel = self.sequel == Some(id);
+        self.sequel = (is_sequel || matches!(verdict, Verdict::Reinstated(_))).then(|| next_id(id));
         match verdict {
+            // It is as old as the edit that returned, and so overtakes no other that is on its way.
+            Verdict::Made(edit) if is_sequel => {
+                self.changes += 1;
+                self.guard.note(edit, slot, None);
+                self.make(edit);
+            }
             Verdict::Made(edit) => {
                 self.changes += 1;
                 self.guard.note(edit, slot, Some(&self.catalogue));

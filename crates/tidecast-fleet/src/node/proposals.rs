@@ -14,7 +14,7 @@ use crate::codec;
 use crate::error::Rejection;
 use crate::history::backlog::in_force;
 use crate::history::edit::Edit;
-use crate::history::entry::{Appendix, Body, Place, Verdict};
+use crate::history::entry::{Appendix, Body, Place, Verdict, next_id};
 use crate::history::state::State;
 
 /// Edits that may wait for an entry. Later ones are dropped, and their edges send them again.
@@ -124,7 +124,9 @@ impl Node {
                     .inspect(|_| appendix.indexes.extend(indexes))
                     .inspect(|_| appendix.lists.extend(rest))
                     .unwrap_or_else(|rejection| vec![Verdict::Refused(rejection)]);
-                for (id, verdict) in ids_from(id).zip(decided) {
+                for (id, verdict) in
+                    std::iter::successors(Some(id), |id| Some(next_id(*id))).zip(decided)
+                {
                     state.decide(id, &verdict, state.head.slot + 1);
                     if state.miss(&verdict, embargo, state.head.slot + 1) {
                         appendix.missed.extend(embargo.map(|until| (id, until)));
@@ -149,7 +151,7 @@ impl Node {
                 Ok(vec![Verdict::Reinstated(state.list_again(name, *title, seen)?)])
             }
             edit if request.is_orphan => {
-                Ok(vec![Verdict::Reinstated(state.reinstate(edit, seen)?)])
+                state.take_back(edit, seen, host.time_of_day().map(|it| it.as_secs()))
             }
             Edit::Publish(name, title) if request.is_lost_publish => {
                 Ok(vec![Verdict::Reinstated(state.list_again(name, title, seen)?)])
@@ -174,11 +176,4 @@ fn bulk(state: &State, verdicts: &[Verdict], indexes: &[Bytes]) -> u64 {
         _ => 0,
     });
     bytes.chain(indexes.iter().map(Bytes::len)).sum::<usize>() as u64
-}
-
-/// The IDs of one command's verdicts. They are hashed, since an orphan has the next ID after its edit's.
-fn ids_from(first: u64) -> impl Iterator<Item = u64> {
-    std::iter::successors(Some(first), |id| {
-        blake3::hash(&id.to_le_bytes()).as_bytes().first_chunk().copied().map(u64::from_le_bytes)
-    })
 }

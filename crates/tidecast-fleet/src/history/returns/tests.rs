@@ -7,7 +7,7 @@ use tidecast_wire::secret::Secret;
 use super::*;
 use crate::history::chain::Chain;
 use crate::history::command::Intent;
-use crate::history::entry::{Appendix, Body, Genesis, Verdict};
+use crate::history::entry::{Appendix, Body, Genesis, next_id};
 use crate::history::fixture::{map, relays_prefixes};
 
 const NOW: u64 = 100;
@@ -26,7 +26,8 @@ impl History {
     }
 
     fn store(&mut self, verdicts: impl IntoIterator<Item = Verdict>, appendix: Appendix) {
-        let body = Body::Verdicts((0..).zip(verdicts).collect());
+        let ids = std::iter::successors(Some(0), |id| Some(next_id(*id)));
+        let body = Body::Verdicts(ids.zip(verdicts).collect());
         self.0.push(self.0.seal_with(body, appendix, [0; 12])).unwrap();
     }
 
@@ -54,6 +55,22 @@ impl History {
         self.ask(Edit::SetBranch { name, branch, now: NOW, releases: Vec::new() }, false)
     }
 
+    fn remove(&mut self, branch: &str) -> &mut Self {
+        let (name, releases) = (name(branch), Vec::new());
+        self.ask(Edit::SetBranch { name, branch: None, now: NOW, releases }, false)
+    }
+
+    /// The builds that `live` then has at the time `LATER`.
+    fn live_after(
+        &self,
+        lost: fn(&mut Self) -> &mut Self,
+        others: fn(&mut Self) -> &mut Self,
+    ) -> Option<String> {
+        let catalogue = self.clone().merged(lost, others);
+        let builds = catalogue.branches.get(&name("live"))?.builds(LATER);
+        Some(Vec::from_iter(builds.map(Name::as_str)).join(" "))
+    }
+
     /// The catalogue, if some changes are `lost` and return after others have been made.
     fn merged(
         self,
@@ -64,10 +81,12 @@ impl History {
         for (stamp, edit) in lost(&mut loser).0.orphans(self.0.head(), &others(&mut winner).0) {
             let (state, seen) = (winner.0.state(), stamp.seen.slot);
             let taken = match edit {
-                Edit::Publish(name, title) => state.list_again(name, title, seen),
-                restriction => state.reinstate(restriction, seen),
+                Edit::Publish(name, title) => {
+                    state.list_again(name, title, seen).map(|it| vec![Verdict::Reinstated(it)])
+                }
+                restriction => state.take_back(restriction, seen, Some(NOW)),
             };
-            winner.store(taken.map(Verdict::Reinstated), Appendix::default());
+            winner.store(taken.unwrap_or_default(), Appendix::default());
         }
         winner.0.state().catalogue.as_ref().clone()
     }
@@ -209,6 +228,104 @@ fn a_lost_map_yields_to_another_though_the_order_of_their_histories_is_in_doubt(
     };
     let merged = history.merged(lost, |it| it.ask(map(&[None; 2]), false));
     assert_eq!(relays_prefixes(&merged), [None; 2]);
+}
+
+type Changes = fn(&mut History) -> &mut History;
+
+/// `live` has gone from `old` to `bad`, and `fix` is held.
+fn launched() -> History {
+    let mut history = History::new();
+    history.publish("bad", true).set("live", "bad", 0).publish("fix", true);
+    history
+}
+
+#[test]
+fn a_rollback_or_a_removal_returns_but_no_move_forward() {
+    let cases: [(Changes, _); 9] = [
+        (|it| it.set("live", "old", 0), Some("old")),
+        (|it| it.set("live", "old", SOON), Some("old")),
+        (|it| it.remove("live"), None),
+        (|it| it.set("live", "old", 0).set("live", "fix", 0), Some("old")),
+        (|it| it.set("live", "old", 0).set("live", "bad", 0), Some("old bad")),
+        (|it| it.set("live", "fix", 0), Some("old bad")),
+        (|it| it.set("live", "fix", SOON), Some("old bad")),
+        (|it| it.remove("live").set("live", "fix", 0), Some("")),
+        (|it| it.remove("live").set("live", "bad", 0), Some("bad")),
+    ];
+    for (nth, (lost, expected)) in cases.into_iter().enumerate() {
+        assert_eq!(launched().live_after(lost, |it| it).as_deref(), expected, "{nth}");
+    }
+}
+
+#[test]
+fn a_branch_that_has_forgotten_its_oldest_builds_has_not_taken_them_back() {
+    let nightly: Changes = |it| {
+        (0..40)
+            .map(|nth| nth.to_string())
+            .fold(it, |it, build| it.publish(&build, true).set("live", &build, 0))
+    };
+    assert_eq!(launched().live_after(nightly, |it| it).as_deref(), Some("old bad"));
+}
+
+#[test]
+fn they_yield_to_any_other_move_though_the_order_of_the_histories_is_in_doubt() {
+    fn restart(it: &mut History) -> &mut History {
+        it.0.push(it.0.seal_next(Body::Start(Default::default()), [0; 12])).unwrap();
+        it
+    }
+    let all: [Changes; 4] = [
+        |it| it.set("live", "old", 0),
+        |it| it.remove("live"),
+        |it| restart(it).set("live", "old", 0),
+        |it| restart(it).remove("live"),
+    ];
+    for lost in all {
+        assert_eq!(
+            launched().live_after(lost, |it| it.set("live", "fix", 0)).as_deref(),
+            Some("old bad fix")
+        );
+    }
+}
+
+#[test]
+fn a_rollback_does_not_return_to_a_build_that_players_cannot_have() {
+    let withdrawn: Changes = |it| it.ask(Edit::Withdraw(name("old")), false);
+    let put_off: Changes = |it| it.ask(Edit::Reschedule(name("old"), HELD), false);
+    for others in [withdrawn, put_off] {
+        assert_eq!(
+            launched().live_after(|it| it.set("live", "old", 0), others).as_deref(),
+            Some("old bad")
+        );
+    }
+}
+
+#[test]
+fn a_rollback_that_has_returned_overtakes_no_later_change_that_was_lost_with_it() {
+    let mut history = launched();
+    history.publish("new", false);
+    let lost: Changes = |it| {
+        it.set("live", "old", 0)
+            .ask(Edit::Reschedule(name("new"), SOON), false)
+            .set("live", "new", LATER)
+    };
+    assert_eq!(history.after(lost, |it| it), Fate::OutAt(LATER));
+}
+
+#[test]
+fn a_move_that_the_lost_history_made_early_is_not_called_off() {
+    let mut history = launched();
+    history.publish("new", true).set("live", "new", SOON);
+    let live = history.live_after(|it| it.set("live", "new", 0).set("live", "fix", 0), |it| it);
+    assert_eq!(live.as_deref(), Some("old bad new"));
+}
+
+#[test]
+fn a_withdrawal_that_returns_calls_off_a_newer_move_to_its_build() {
+    let live = launched().live_after(
+        |it| it.ask(Edit::Withdraw(name("fix")), false),
+        |it| it.set("live", "fix", SOON),
+    );
+    assert_eq!(live.as_deref(), Some("old bad"));
 }
 
 /// A known issue.
