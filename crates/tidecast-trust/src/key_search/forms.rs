@@ -41,13 +41,16 @@ pub(super) fn search(bytes: &[u8], tell: Tell) {
 }
 
 fn in_text(text: &[u8], tell: Tell) {
-    for run in runs(text, |byte| byte.is_ascii_alphanumeric() || b"+/".contains(byte)) {
+    let mut decoded_to = 0;
+    for run in runs(text, is_base64) {
         in_hex(&text[run.clone()], tell);
-        // Stores of secrets keep a whole file as one line of base64.
-        if let Some(bytes) =
-            (run.len() <= LONGEST).then(|| STANDARD_NO_PAD.decode(&text[run]).ok()).flatten()
-        {
-            search(&bytes, tell);
+        // Stores of secrets keep a whole file in base64.
+        if run.end > decoded_to {
+            let mut digits = Vec::new();
+            decoded_to = join_lines(text, run, &mut digits);
+            // Whatever word follows the last line may have been taken for a part of it.
+            digits.resize(digits.len().next_multiple_of(4), b'A');
+            STANDARD_NO_PAD.decode(digits).iter().for_each(|bytes| search(bytes, tell));
         }
     }
     // A parser would miss a key that is indented in YAML, or quoted in JSON or in a program.
@@ -66,6 +69,33 @@ fn in_text(text: &[u8], tell: Tell) {
         let end = at + memchr::memchr(b'}', after).unwrap_or(after.len());
         from_jwk(&unescaped(&text[start..end])).iter().for_each(|der| tell(Found::Der(der)));
     }
+}
+
+fn is_base64(byte: &u8) -> bool {
+    byte.is_ascii_alphanumeric() || b"+/".contains(byte)
+}
+
+/// Gathers the base64 that is wrapped at the width of its `first` line, and returns where its last full line ends.
+fn join_lines(text: &[u8], first: Range<usize>, digits: &mut Vec<u8>) -> usize {
+    let mut end = first.end;
+    digits.extend(&text[first.clone()]);
+    while first.len().is_multiple_of(4) {
+        let mut rest = &text[end..];
+        while let [b'\\', b'n' | b'r', after @ ..] | [b'\n' | b'\r' | b' ' | b'\t', after @ ..] =
+            rest
+        {
+            rest = after;
+        }
+        let width = rest.iter().take(first.len() + 1).take_while(|it| is_base64(it)).count();
+        if width <= first.len() {
+            digits.extend(&rest[..width]);
+        }
+        if width != first.len() {
+            break;
+        }
+        end = text.len() - rest.len() + width;
+    }
+    end
 }
 
 /// A key may touch other digits, such as those of a name or a length in a pack.

@@ -40,6 +40,8 @@ const OF_AN_INNER_LAYER: u64 = 1 << 20;
 const FALSE_STARTS: usize = 64;
 /// The most memory that a 7z archive may ask for, in KiB.
 const SEVEN_ZIP_KIB: usize = 1 << 20;
+/// The largest window of Zstandard. Only as much of it takes memory as has been decoded.
+const ZSTANDARD_WINDOW_LOG: u32 = 31;
 
 #[derive(Clone, Copy, PartialEq)]
 enum Form {
@@ -69,6 +71,8 @@ impl Form {
                 lzma::has_likely_window(head) && lzma::may_start(head.get(header..))
             }
             Self::UsualLzma { header } => lzma::may_start(head.get(header..)),
+            // Each block starts with the digits of pi.
+            Self::Bzip2 => head.get(4..10) == Some(b"1AY&SY"),
             _ => true,
         }
     }
@@ -194,7 +198,11 @@ fn unpack(
         Form::Xz => read(&mut lzma_rust2::XzReader::new(packed, false)),
         Form::Bzip2 => read(&mut bzip2::bufread::BzDecoder::new(packed)),
         Form::Lz4 => read(&mut lz4_flex::frame::FrameDecoder::new(packed)),
-        Form::Zstandard => read(&mut zstd::Decoder::with_buffer(packed)?.single_frame()),
+        Form::Zstandard => {
+            let mut decoder = zstd::Decoder::with_buffer(packed)?.single_frame();
+            decoder.window_log_max(ZSTANDARD_WINDOW_LOG)?;
+            read(&mut decoder)
+        }
         Form::Lzma { header } => {
             let settings = bytes_of(packed)?;
             packed.seek(SeekFrom::Start(header as u64))?;

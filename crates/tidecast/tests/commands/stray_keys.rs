@@ -42,6 +42,9 @@ fn a_key_that_tidecast_made_is_refused_under_any_name_and_in_any_form() {
         r"(seq 9999; tr -d '\n' <fleet/archive.key | iconv -t UTF-16BE) >build/x",
         r"sed -z 's/\n/\\r\\n/g; s,/,\\/,g; s/MC4/\\u004DC4/; s/+/\\u002B/g' ci/admin.key >build/x",
         "echo key: $(base64 -w0 ci/admin.key) >build/x",
+        "base64 ci/admin.key >build/x",
+        "(echo data; openssl base64 <fleet/archive.key | sed 's/^/  /; s/$/\r/'; echo end) >build/x",
+        r"seq 9999 | cat - ci/admin.key | base64 | sed -z 's/\n/\\n/g' >build/x",
         "seq 999999 >first; tar czf build/x first ci",
         "python3 -m zipfile -c inner.zip ci; tar czf build/x inner.zip",
         "seq 9999 >first; tar cJf build/x first ci",
@@ -105,11 +108,25 @@ fn a_key_is_found_in_a_pack_of_zlib_lz4_or_bzip2_entries() {
     let mut bzip2 = bzip2::write::BzEncoder::new(Vec::new(), Default::default());
     zlib.write_all(&entry).and(lz4.write_all(&entry)).and(bzip2.write_all(&entry)).unwrap();
     // It looks like zlib with 20 stored bytes, which cover the start of the entry.
-    let false_start = b"\x78\x9c\x01\x14\x00\xeb\xff".to_vec();
+    let false_start = [&b"BZh".repeat(99)[..], b"\x78\x9c\x01\x14\x00\xeb\xff"].concat();
     for packed in [zlib.finish().unwrap(), lz4.finish().unwrap(), bzip2.finish().unwrap()] {
         std::fs::write(work.path("pack"), [false_start.clone(), packed].concat()).unwrap();
         work.refuse("publish --fleet fleet pack --name pack", OURS);
     }
+}
+
+#[test]
+fn a_key_is_found_under_the_largest_window_of_zstandard() {
+    let (work, _up) = Workdir::with_fleet();
+    let key = std::fs::read(work.path("fleet/admin.key")).unwrap();
+    let mut packed = zstd::Encoder::new(Vec::new(), 3).unwrap();
+    packed.window_log(31).unwrap();
+    packed
+        .write_all(&[&key[60..], b"#", &key[..70], b"#", &key].concat())
+        .and(packed.flush())
+        .unwrap();
+    std::fs::write(work.path("pack"), packed.finish().unwrap()).unwrap();
+    work.refuse("publish --fleet fleet pack --name pack", OURS);
 }
 
 #[test]
