@@ -6,8 +6,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use rand::Rng;
 use rand::seq::{IndexedRandom, SliceRandom};
-use tidecast_fleet::Edit;
 use tidecast_fleet::node::{Call, Input};
+use tidecast_fleet::{Chain, Edit};
 use tidecast_wire::ids::EdgeId;
 use tidecast_wire::time::Time;
 
@@ -107,6 +107,47 @@ impl Backup {
         let machines = (0..cluster.machines.len()).map(|index| cluster.image(index)).collect();
         Self { at: cluster.now, machines, archive: cluster.store.contents().objects.clone() }
     }
+
+    /// The one that a fault would draw if it began now.
+    pub fn next<'a>(backups: &'a [Self], cluster: &Cluster) -> Option<&'a Self> {
+        draw_course(backups, &mut cluster.rng.clone()).1
+    }
+
+    /// The history that each machine would start from after a fault, by its own copy and the archive.
+    pub fn histories_after(
+        backup: Option<&Self>,
+        (fault, victims): (Fault, &[usize]),
+        cluster: &Cluster,
+    ) -> Vec<Chain> {
+        let archive = match fault.harms_archive() {
+            true => cluster.archived_in(Self::archive_after(backup, fault)),
+            false => cluster.archived(),
+        };
+        let of = |(index, machine): (usize, &Machine)| {
+            let image = backup.and_then(|it| it.machines.get(index));
+            let disk = match fault {
+                _ if !victims.contains(&index) => Some(machine),
+                Fault::EmptyDisks => None,
+                Fault::OldDisks => image,
+                Fault::Rollback if backup.is_some_and(|it| it.is_old(cluster)) => {
+                    image.or(Some(machine))
+                }
+                _ => Some(machine),
+            };
+            let copy = disk.map(|it| cluster.node_of(it).chain().clone());
+            copy.filter(|it| it.head().slot > archive.head().slot).unwrap_or(archive.clone())
+        };
+        cluster.machines.iter().enumerate().map(of).collect()
+    }
+
+    fn archive_after(backup: Option<&Self>, fault: Fault) -> BTreeMap<String, Bytes> {
+        let old = backup.filter(|_| fault == Fault::OldArchive);
+        old.map(|it| it.archive.clone()).unwrap_or_default()
+    }
+
+    fn is_old(&self, cluster: &Cluster) -> bool {
+        cluster.now - self.at >= YOUNGEST_IMAGE
+    }
 }
 
 impl Episode {
@@ -116,10 +157,8 @@ impl Episode {
         cluster: &mut Cluster,
         backups: &[Backup],
     ) -> Self {
-        let longest = *[300, 3000, 8000, 30_000].choose(&mut cluster.rng).expect("there are four");
-        let mut lasts = Duration::from_millis(cluster.rng.random_range(0..longest));
+        let (mut lasts, backup) = draw_course(backups, &mut cluster.rng);
         tracing::info!(at = ?cluster.now.0, ?fault, ?victims, ?lasts);
-        let backup = backups.choose(&mut cluster.rng);
         match fault {
             Fault::Partition => cluster.network.cut(&victims, &others),
             Fault::LostSite => {
@@ -145,9 +184,7 @@ impl Episode {
                 cluster.clone_fleet();
             }
             Fault::OldArchive | Fault::LostArchive => {
-                let old = backup.filter(|_| fault == Fault::OldArchive);
-                cluster.store.contents().objects =
-                    old.map(|it| it.archive.clone()).unwrap_or_default();
+                cluster.store.contents().objects = Backup::archive_after(backup, fault);
             }
             Fault::MoveArchive => {
                 let running = cluster.running().filter(|it| others.first() != Some(it));
@@ -216,6 +253,12 @@ impl Episode {
     }
 }
 
+/// How long a fault lasts, and the backup that it may bring back.
+fn draw_course<'a>(backups: &'a [Backup], rng: &mut impl Rng) -> (Duration, Option<&'a Backup>) {
+    let longest = *[300, 3000, 8000, 30_000].choose(rng).expect("there are four");
+    (Duration::from_millis(rng.random_range(0..longest)), backups.choose(rng))
+}
+
 /// Faults pick on the leader, since that is where they do most.
 pub fn draw_victims(fault: Fault, cluster: &mut Cluster) -> Victims {
     let mut all = Vec::from_iter(0..cluster.machines.len());
@@ -267,8 +310,7 @@ fn afflict(fault: Fault, victim: usize, cluster: &mut Cluster, backup: Option<&B
             history.iter_mut().skip(at).take(1).for_each(|byte| *byte ^= 1);
         }
         Fault::Rollback | Fault::HiddenRollback => {
-            let is_old = backup.is_some_and(|backup| cluster.now - backup.at >= YOUNGEST_IMAGE);
-            if let Some(image) = image.filter(|_| is_old) {
+            if let Some(image) = image.filter(|_| backup.is_some_and(|it| it.is_old(cluster))) {
                 cluster.restore(victim, image, fault == Fault::Rollback);
                 cluster.start(victim);
             }
@@ -318,5 +360,9 @@ fn is_within_stated_limit(victim: usize, cluster: &Cluster) -> bool {
             || machine.woke_at.is_some_and(|at| cluster.now - at < Duration::from_secs(25))
     };
     let process = cluster.machines[victim].process.as_ref();
-    process.is_some_and(|it| it.node.chain().state().members.voters.is_quorum(is_misled))
+    // A voter that is being added has no say in reads until it is seated.
+    process.is_some_and(|it| {
+        it.node.chain().state().members.voters.is_quorum(is_misled)
+            || it.node.is_seated_quorum(is_misled)
+    })
 }

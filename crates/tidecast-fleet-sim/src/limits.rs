@@ -6,7 +6,7 @@ use tidecast_wire::ids::EdgeId;
 use tidecast_wire::time::Time;
 
 use crate::cluster::Cluster;
-use crate::faults::{Episode, Fault};
+use crate::faults::{Backup, Episode, Fault};
 
 #[derive(Default)]
 pub struct Limits {
@@ -32,8 +32,8 @@ impl Limits {
     /// Whether a fault would leave every confirmed entry in the archive, in the copies of most voters, or in one that is in reach.
     pub fn allow(
         &mut self,
-        fault: Fault,
-        victims: &[usize],
+        (fault, victims): (Fault, &[usize]),
+        backups: &[Backup],
         confirmed: Place,
         episodes: &[Episode],
         cluster: &Cluster,
@@ -82,10 +82,13 @@ impl Limits {
             return false;
         }
         // Former voters would start from an old archive, unless an edge that has the entries answers them.
-        let nodes = (0..cluster.machines.len()).map(|index| cluster.node_from_disk(index));
-        let former = nodes
-            .filter(|node| node.chain().head().slot > 0)
-            .map(|node| node.chain().state().members.voters.clone())
+        let copies =
+            (0..cluster.machines.len()).map(|it| cluster.node_from_disk(it).chain().clone());
+        let backup = Backup::next(backups, cluster);
+        let former = copies
+            .chain(Backup::histories_after(backup, (fault, victims), cluster))
+            .filter(|chain| chain.head().slot > 0)
+            .map(|chain| chain.state().members.voters.clone())
             .filter(|voters| voters.is_quorum(|edge| !is_keeper(edge)));
         let former = Vec::from_iter(former);
         let answers = |(index, _): &(usize, Node)| cluster.machines[*index].running().is_some();

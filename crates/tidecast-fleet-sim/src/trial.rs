@@ -147,8 +147,8 @@ impl Trial {
             });
             if self.kind == Kind::HarmedBoth
                 && !self.limits.allow(
-                    fault,
-                    &victims.0,
+                    (fault, &victims.0),
+                    &backups,
                     self.checks.last_confirmed(),
                     &episodes,
                     cluster,

@@ -62,6 +62,10 @@ planted! {
         RefillArchive, HarmedArchive, 3, [PowerCut, OldArchive] => Stuck(_),
     a_founder_that_ignores_the_one_copy_in_reach_loses_a_change:
         ConsultCopies, HarmedBoth, 3, [Crash, Pause, ArchiveDown, OldDisks, OldArchive] => SecondHistory(..),
+    former_voters_that_ignore_the_one_copy_in_reach_lose_a_change:
+        ConsultCopies, HarmedBoth, 1, [AddEdge, Crash, OldDisks, OldDisks, OldArchive, OldArchive] => SecondHistory(..),
+    an_edge_of_a_growing_fleet_that_trusts_its_own_time_keeps_a_key:
+        CheckTime, Crashes, 2, [AddEdge, StoppedClocks, Shatter] => OldKey(..),
     an_edge_that_keeps_a_losing_tail_never_rejoins:
         DropLosingTail, Crashes, 3, [Crash, FailingDisks, PowerCut] => Stuck(_),
     leaving_at_every_cut_ends_a_good_group:

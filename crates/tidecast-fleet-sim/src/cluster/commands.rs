@@ -1,9 +1,10 @@
 //! What an operator can see and do.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use rand::Rng;
 use tidecast_fleet::node::{Answer, Call, Input, Node};
 use tidecast_fleet::{
@@ -66,9 +67,19 @@ impl Cluster {
 
     /// The archive's entries, up to any that is missing.
     pub(crate) fn archived(&self) -> Chain {
-        let (archive, mut chain) =
-            (Archive::new(self.store.clone(), &self.key), Chain::new(&self.key));
-        _ = self.store.finish(archive.catch_up(&mut chain));
+        self.read(&self.store)
+    }
+
+    /// The same, of a backup's objects.
+    pub(crate) fn archived_in(&self, objects: BTreeMap<String, Bytes>) -> Chain {
+        let store = Arc::<MemoryStore>::default();
+        store.contents().objects = objects;
+        self.read(&store)
+    }
+
+    fn read(&self, store: &Arc<MemoryStore>) -> Chain {
+        let (archive, mut chain) = (Archive::new(store.clone(), &self.key), Chain::new(&self.key));
+        _ = store.finish(archive.catch_up(&mut chain));
         chain
     }
 

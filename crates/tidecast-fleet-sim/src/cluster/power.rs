@@ -32,12 +32,12 @@ impl Cluster {
     }
 
     pub(crate) fn node_from_disk(&self, index: usize) -> Node {
-        let Disk { history, notes, synced } = self.machines[index].disk.clone();
-        Node::new(
-            self.machines[index].edge,
-            &self.key,
-            CopyBytes { history: history.into(), notes, synced },
-        )
+        self.node_of(&self.machines[index])
+    }
+
+    pub(crate) fn node_of(&self, machine: &Machine) -> Node {
+        let Disk { history, notes, synced } = machine.disk.clone();
+        Node::new(machine.edge, &self.key, CopyBytes { history: history.into(), notes, synced })
     }
 
     /// Cuts a machine's power, which tears any write that is under way.

@@ -44,6 +44,35 @@ fn a_founder_takes_the_later_history_from_a_removed_edge_that_has_read_it() {
     assert!(!fleet.serves(2));
 }
 
+/// Three edges of seven go back with the archive, to when they were most of five. With no later edge in reach, they
+/// have just what they would after a power cut at that backup.
+#[test]
+fn former_voters_that_are_restored_with_the_archive_need_one_later_edge_in_reach() {
+    for later in [None, Some(2), Some(6)] {
+        let mut fleet = fleet(5);
+        let restore = back_up(&fleet);
+        for _ in 0..2 {
+            let new = fleet.add_machine();
+            fleet.confirm(Edit::AddEdge(edge(new)));
+            fleet.start(new);
+            fleet.settle();
+        }
+        fleet.confirm(revoke("thief"));
+        fleet.run_for(s(1.0));
+        fleet.stop_all();
+        fleet.machines[..5].iter_mut().for_each(|it| it.configured = Some(5));
+        restore(&mut fleet, &[0, 1, 3]);
+        if let Some(later) = later {
+            fleet.start(later);
+            fleet.keeps_out("thief");
+        } else {
+            fleet.settle();
+            fleet.start_all();
+            assert!(fleet.run_until(s(5.0), |it| it.is_revoked(0, "thief")));
+        }
+    }
+}
+
 #[test]
 fn a_removed_edge_that_began_a_history_of_its_own_stops_no_start() {
     let mut fleet = fleet(1);

@@ -91,6 +91,11 @@ impl Node {
         !self.saver.notes().orphans.is_empty()
     }
 
+    /// Whether the edges that `counts` picks hold most of its group's seats.
+    pub fn is_seated_quorum(&self, counts: impl Fn(EdgeId) -> bool) -> bool {
+        self.member.as_ref().is_some_and(|it| it.accepted.agreed.is_quorum(|edge, _| counts(edge)))
+    }
+
     /// Where it was told that the latest archive is.
     pub fn relocation(&self) -> Option<Relocation> {
         self.saver.notes().relocation.clone()
