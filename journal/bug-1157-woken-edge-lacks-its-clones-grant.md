@@ -9,3 +9,5 @@
 **What failed.** The leader stands down as it wakes, so we suspected that its read was used up. Reading again after the next election changed nothing.
 
 **Test.** `no_edge_misses_its_clones_change_after_pauses_and_hidden_rollbacks`, which is expected to fail. The checker was not eased.
+
+**Since then.** [Bug 1202](bug-1202-woken-leader-and-its-backlog.md) mends it.

@@ -7,3 +7,5 @@
 **Likely cause.** This was read from the trace. The leader learns that its clock stood still only much later. [Bug 1031](bug-1031-misled-by-a-leader-that-wakes.md) has an edge refuse a time that is behind its own, but this edge had none left to compare.
 
 **Test.** `no_edge_keeps_a_key_by_the_time_of_a_leader_whose_clocks_stood_still`, which is expected to fail. The checker was not eased.
+
+**Since then.** [Bug 1201](bug-1201-borne-out-by-a-late-count.md) has the cause and the fix.

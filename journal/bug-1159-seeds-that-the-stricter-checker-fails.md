@@ -9,3 +9,5 @@
 | 3401136850 | A key is used for too long | Stopped clocks, as in [bug 1158](bug-1158-key-kept-by-a-late-leaders-time.md). The cause may differ. |
 
 **Tests.** `no_hidden_image_that_is_paused_begins_an_epoch_that_a_banned_console_can_open`, `no_second_history_begins_as_old_disks_and_an_old_archive_return_in_a_power_cut` and that of bug 1158. Each is expected to fail. The checker was not eased.
+
+**Since then.** [Bug 1200](bug-1200-old-keys-as-paused-edges-wake.md) and [bug 1204](bug-1204-two-seeds-beyond-the-limits.md) settle all five.

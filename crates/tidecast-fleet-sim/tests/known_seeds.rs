@@ -48,30 +48,22 @@ fn no_second_history_begins_after_disks_and_the_archive_go_back_in_turn() {
     play(&[2701153170, 2701177333]);
 }
 
-/// A known issue.
 #[test]
-#[should_panic(expected = "serves without the confirmed entry")]
 fn no_edge_misses_its_clones_change_after_pauses_and_hidden_rollbacks() {
     play(&[3301110495]);
 }
 
-/// A known issue.
 #[test]
-#[should_panic(expected = "too long after it was committed")]
 fn no_edge_keeps_a_key_by_the_time_of_a_leader_whose_clocks_stood_still() {
     play(&[3301186133, 3401136850]);
 }
 
-/// A known issue.
 #[test]
-#[should_panic(expected = "said to be locked out")]
 fn no_hidden_image_that_is_paused_begins_an_epoch_that_a_banned_console_can_open() {
     play(&[3401103533, 3401112427, 3401158393]);
 }
 
-/// A known issue.
 #[test]
-#[should_panic(expected = "a second history")]
 fn no_second_history_begins_as_old_disks_and_an_old_archive_return_in_a_power_cut() {
     play(&[3401108259]);
 }

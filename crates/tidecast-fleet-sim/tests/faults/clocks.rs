@@ -462,23 +462,3 @@ fn an_edge_that_wakes_with_every_clock_stopped_serves_no_revoked_console() {
         "it serves a revoked console"
     );
 }
-
-/// A known issue. After a gap an epoch begins at once, and its mark comes a moment later.
-#[test]
-#[should_panic(expected = "an epoch number has two secrets")]
-fn clones_that_return_together_from_a_long_outage_share_no_epoch_number() {
-    for seed in 0..200 {
-        let mut fleet = fleet_of(seed, (0..3).map(edge));
-        fleet.run_for(s(30.0));
-        fleet.clone_fleet();
-        (0..6).for_each(|index| fleet.pause(index));
-        fleet.run_for(s(40.0));
-        (0..6).for_each(|index| fleet.resume(index));
-        let mut used = std::collections::BTreeMap::new();
-        let repeats = fleet.run_until(s(3.0), |fleet| {
-            let mut leases = fleet.machines.iter().filter_map(|it| it.lease(fleet.now));
-            leases.any(|epoch| used.entry(epoch.sequence).or_insert(epoch.clone()) != epoch)
-        });
-        assert!(!repeats, "an epoch number has two secrets");
-    }
-}

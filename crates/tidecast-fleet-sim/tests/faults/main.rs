@@ -8,3 +8,4 @@ mod leaders;
 mod members;
 mod restores;
 mod support;
+mod wakes;

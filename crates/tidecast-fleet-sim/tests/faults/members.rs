@@ -320,6 +320,20 @@ fn dead_voters_are_replaced_and_votes_return_to_their_site() {
     assert_eq!([0, 1, 2].map(votes_in), [3, 3, 3]);
 }
 
+/// An edge may hear its leader before its first tick, when it has only its old copy to check the archive by.
+#[test]
+fn votes_return_at_once_whenever_their_sites_edges_start() {
+    for millis in (0..250).step_by(25) {
+        let in_site = |id| Edge { site: format!("site-{}", id % 3).parse().ok(), ..edge(id) };
+        let mut fleet = fleet_of(0, (0..12).map(in_site));
+        (0..12).step_by(3).for_each(|index| fleet.stop(index));
+        fleet.run_for(s(30.0) + s(0.001) * millis);
+        fleet.start_all();
+        let votes = |it: &Cluster| it.status(1).voters.iter().filter(|it| it.0 % 3 == 0).count();
+        assert!(votes(&fleet) == 1 && fleet.run_until(s(4.0), |it| votes(it) == 3), "{millis} ms");
+    }
+}
+
 #[test]
 fn a_voter_that_serves_nobody_breaks_the_tie_between_two_sites() {
     let place = |id: usize| Edge {

@@ -40,6 +40,9 @@ pub struct Agreed {
     /// The time when that was proposed.
     pub era_began: FleetTime,
     pub epochs: Vec<Epoch>,
+    /// An epoch that began too soon to be marked first. No edge shows it, or a later one, until this is cleared.
+    #[serde(default)]
+    pub withheld: Option<u64>,
     /// The chain's count of expulsions as of the last epoch, and the first epoch that had that count.
     #[serde(default)]
     pub expulsions: (usize, u64),
@@ -48,6 +51,12 @@ pub struct Agreed {
 }
 
 impl Agreed {
+    /// The epochs that may be used.
+    pub fn open_epochs(&self) -> &[Epoch] {
+        let is_open = |epoch: &Epoch| self.withheld.is_none_or(|first| epoch.sequence < first);
+        &self.epochs[..self.epochs.partition_point(is_open)]
+    }
+
     /// The highest value that a quorum has reached.
     pub fn quorum_value(&self, value: impl Fn(EdgeId, Incarnation) -> u64) -> u64 {
         let of = |seats: &Seats| {

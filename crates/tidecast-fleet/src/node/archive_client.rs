@@ -10,6 +10,7 @@ use tidecast_wire::time::Time;
 use super::host::{Host, Rule, within};
 use super::state::Node;
 use super::state::archive_client::Purpose;
+use super::state::member::Member;
 use crate::archive::{ArchiveError, ArchiveRequest, Found, Job, Known};
 use crate::history::entry::{ArchiveId, Place};
 use crate::history::roster::MAX_VOTERS;
@@ -69,11 +70,11 @@ impl Node {
     }
 
     fn next_verification(&self, now: Time) -> Option<(Purpose, Job)> {
-        let progress = self.member.as_ref()?.progress;
+        let Member { progress, first_stored, .. } = *self.member.as_ref()?;
         let slot = progress.stored.min(self.chain.head().slot);
         let voters = &self.chain.state().members.voters;
         // It gets no vote until it has found what was confirmed when it came.
-        let is_due_a_vote = voters.new.len() < MAX_VOTERS;
+        let is_due_a_vote = voters.new.len() < MAX_VOTERS || Some(self.archived()) < first_stored;
         let is_awaited = slot > self.archived() && (voters.contains(self.id) || is_due_a_vote);
         let is_in_doubt = self.archive.fault.is_some() || progress.archive_is_down;
         let period = if is_in_doubt { RECHECK_EVERY } else { CHECK_EVERY };

@@ -31,14 +31,17 @@ const STORED_TOGETHER: u64 = 16;
 impl Node {
     /// Another group may have gone on while this one stood still, so its leader reads the archive before it serves.
     pub(super) fn recheck_after_stall(&mut self, host: &dyn Host) {
-        let (now, is_current) = (host.now(), self.timing().is_current(host.now()));
+        let (now, read_at) = (host.now(), self.member.as_ref().and_then(|it| it.reads.current_at));
         let archive = &mut self.archive;
-        let has_just_stalled = archive.turned_at.replace(now).is_some_and(|at| now - at > STALL);
-        archive.has_stalled = has_just_stalled || archive.has_stalled && !is_current;
+        let has_just_stalled = archive.turned_at.replace(now).is_some_and(|at| now - at > STALL)
+            && !host.breaks(Rule::RecheckAfterStall);
+        archive.woke_at =
+            has_just_stalled.then_some(now).or(archive.woke_at).filter(|at| Some(*at) > read_at);
+        archive.rechecked_at.take_if(|_| has_just_stalled || self.leader.is_none());
         if self.leader.is_some()
             && self.member.as_ref().is_some_and(|member| member.applied.serves)
-            && std::mem::take(&mut archive.has_stalled)
-            && !host.breaks(Rule::RecheckAfterStall)
+            && archive.woke_at.is_some()
+            && archive.rechecked_at.is_none()
         {
             archive.forget();
             archive.suspect(self.chain.head().slot);
@@ -50,10 +53,13 @@ impl Node {
     pub(super) fn awaits_recheck(&self, now: Time) -> bool {
         let archive = &self.archive;
         let has_failed = archive.fault.is_some() && archive.last_ended >= archive.rechecked_at;
-        archive.has_stalled
+        // A clone may have confirmed the entries that both held.
+        let confirmed = self.member.as_ref().map_or(0, |it| it.applied.confirmed);
+        let is_behind = archive.agreed.is_some_and(|(_, slots)| slots > confirmed);
+        archive.woke_at.is_some() && archive.rechecked_at.is_none()
             || !within(archive.turned_at, STALL, now)
             || within(archive.rechecked_at, RECHECK_WAIT, now)
-                && archive.suspect.is_some()
+                && (archive.suspect.is_some() || is_behind)
                 && !has_failed
     }
 

@@ -46,6 +46,8 @@ const BANS_FIRST: Duration = Duration::from_millis(400);
 const BANS_AT_MOST: Duration = Duration::from_secs(2);
 /// How long a leader waits for an edge that has told it the time once, or for any if it has a time of its own.
 const SEARCH_AT_MOST: Duration = Duration::from_secs(1);
+/// How much of an epoch may pass while it waits for its mark. Keys must go on with the archive down.
+const MARK_WAIT: Duration = Duration::from_secs(1);
 
 impl Node {
     /// The numbers for a group that starts now.
@@ -124,12 +126,25 @@ impl Node {
         }
         let (start, secret) = (end.max(time.unwrap_or(end)), Secret::new(host.random().random()));
         next.epochs.push(Epoch { sequence, start, end: start + EPOCH_LENGTH, secret });
+        // A clone may be making the same number. The first epoch waits for its mark by `serves`.
+        if last.is_some() && start < time.unwrap_or(end) + MARK_WAIT {
+            next.withheld = Some(sequence);
+        }
         let expulsions = self.chain.state().expulsions();
         if next.expulsions.0 != expulsions {
             next.expulsions = (expulsions, sequence);
         }
         next.epochs.drain(..next.epochs.len().saturating_sub(EPOCHS_KEPT));
         Some(next)
+    }
+
+    /// Whether an epoch that is withheld has its mark, or has waited long enough for the archive.
+    pub(super) fn may_open_epoch(&self, agreed: &Agreed, now: Time) -> bool {
+        let first = agreed.epochs.get(agreed.open_epochs().len());
+        first.zip(self.leader.as_ref()).is_some_and(|(first, leader)| {
+            leader.archiver.marked >= first.sequence
+                || self.clock.at(now) >= Some(first.start + MARK_WAIT)
+        })
     }
 
     pub(super) fn next_reservation(&self, agreed: &Agreed) -> Option<Body> {

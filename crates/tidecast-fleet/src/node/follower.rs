@@ -29,6 +29,7 @@ impl Node {
         if round == append.round {
             member.progress = append.progress;
         }
+        member.first_stored.get_or_insert(append.progress.stored);
         member.note(from, append.proposal, append.committed);
     }
 

@@ -45,6 +45,7 @@ impl Node {
             source: None,
             following: None,
             progress: Progress::default(),
+            first_stored: None,
             campaign: None,
             campaign_at: host.now() + jitter(host, LEADER_TIMEOUT_MS),
             has_given_way: false,

@@ -77,7 +77,8 @@ impl Node {
         let Some(age) = leader.round.checked_sub(ack.round) else {
             return self.dissolve("its leader's memory was rolled back", host);
         };
-        if time.is_some_and(|it| self.clock.is_near(it, answered)) {
+        let is_whole = ack.time.is_some() || follower.saw_era_begin == Some(ack.incarnation);
+        if is_whole && time.is_some_and(|it| self.clock.is_near(it, answered)) {
             follower.bore_out = ack.round;
         }
         let timed = ack.time.zip(leader.sent.get(age as usize));
@@ -163,6 +164,9 @@ impl Node {
         };
         if member.applied.version < agreed.version && agreed.is_quorum(has_accepted) {
             leader.has_news = true;
+            if agreed.era != member.applied.era {
+                leader.note_era(agreed.version);
+            }
             if !self.apply(&agreed.clone(), host) {
                 self.dissolve("its last entry does not follow the history", host);
             }

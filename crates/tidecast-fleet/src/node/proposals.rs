@@ -60,13 +60,15 @@ impl Node {
         let body = verdicts.or_else(|| upkeep(self, host).filter(|_| is_started));
         let is_marked = self.leader.as_ref().is_some_and(|leader| leader.archiver.marked > 0);
         let serves = last.serves || is_marked || host.breaks(Rule::MarkEpochs);
-        let is_level = confirmed <= last.confirmed && serves == last.serves;
+        let opens = self.may_open_epoch(&last, now);
+        let is_level = confirmed <= last.confirmed && serves == last.serves && !opens;
         if is_level && seats.is_none() && epoch.is_none() && body.is_none() {
             return false;
         }
         let mut next = epoch.unwrap_or_else(|| Agreed::clone(&last));
         next.confirmed = confirmed.max(last.confirmed);
         next.serves = serves;
+        next.withheld.take_if(|first| opens && Some(*first) == last.withheld);
         next.seats = seats.unwrap_or(next.seats);
         // It is sealed once, so that any leader writes the same bytes to the archive.
         let appendix = appendix.unwrap_or_default();

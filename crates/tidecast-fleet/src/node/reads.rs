@@ -106,7 +106,10 @@ impl Node {
             && self.clock.agrees_with(from, now)
             && !self.is_left_behind(now)
         {
-            self.clock.trust_until(now + BORNE_OUT_FOR);
+            // Edges that stood still together agree, though another group may have gone on meanwhile.
+            if self.archive.woke_at.is_none() {
+                self.clock.trust_until(now + BORNE_OUT_FOR);
+            }
             if voters.is_quorum(|edge| edge == self.id || self.clock.still_agrees_with(edge)) {
                 self.clock.season();
             }

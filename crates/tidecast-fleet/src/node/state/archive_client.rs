@@ -46,9 +46,9 @@ pub struct ArchiveClient {
     pub found: Place,
     /// When the node last took an input.
     pub turned_at: Option<Time>,
-    /// Whether the node has stood still, and has been neither current nor a leader since.
-    pub has_stalled: bool,
-    /// When it last asked for a read because of that.
+    /// When it last woke from standing still, unless it has made a quorum read since.
+    pub woke_at: Option<Time>,
+    /// When it asked for a read because of that, if it has led ever since.
     pub rechecked_at: Option<Time>,
 }
 

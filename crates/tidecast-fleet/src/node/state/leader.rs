@@ -46,6 +46,8 @@ pub struct Follower {
     pub read_at: Option<Time>,
     /// The last round that it answered with a time like the leader's.
     pub bore_out: u64,
+    /// The incarnation that accepted this era before it was committed. A count that began later may lack a pause.
+    pub saw_era_begin: Option<Incarnation>,
 }
 
 #[derive(Clone)]
@@ -61,6 +63,14 @@ pub struct WaitingRead {
 impl Leader {
     pub fn doubt(&mut self, why: &'static str) {
         self.doubt.get_or_insert((self.round + 1, why));
+    }
+
+    /// Takes note of who has accepted the proposal that begins an era, as that is committed.
+    pub fn note_era(&mut self, proposal: Version) {
+        for follower in self.followers.values_mut() {
+            let accepted = follower.ack.as_ref().filter(|ack| ack.holds.accepted == proposal);
+            follower.saw_era_begin = accepted.map(|ack| ack.incarnation);
+        }
     }
 
     /// When it sent the last round that a quorum has answered.

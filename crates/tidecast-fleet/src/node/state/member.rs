@@ -27,6 +27,8 @@ pub struct Member {
     pub source: Option<EdgeId>,
     pub following: Option<Following>,
     pub progress: Progress,
+    /// How far the archive reached when it first heard a leader.
+    pub first_stored: Option<u64>,
     pub campaign: Option<Campaign>,
     pub campaign_at: Time,
     /// Whether it has put its campaign off for another's since it last heard a leader.

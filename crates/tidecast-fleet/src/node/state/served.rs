@@ -81,8 +81,8 @@ impl Served {
 
     pub fn show(&mut self, agreed: &Agreed) {
         let catalogue = &self.restricted.catalogue;
-        if !Arc::ptr_eq(catalogue, &self.shown_from) || self.shown.epochs != agreed.epochs {
-            let (epochs, exposed_epoch) = (agreed.epochs.clone(), agreed.expulsions.1);
+        if !Arc::ptr_eq(catalogue, &self.shown_from) || self.shown.epochs != agreed.open_epochs() {
+            let (epochs, exposed_epoch) = (agreed.open_epochs().to_vec(), agreed.expulsions.1);
             if let Some(last) = epochs.last() {
                 (self.last_epoch, self.last_epoch_end) = (last.sequence, last.end);
             }

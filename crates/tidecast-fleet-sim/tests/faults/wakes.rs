@@ -1,0 +1,131 @@
+//! Machines that wake from a pause, in which a clone has gone on or the other edges have lost the time.
+
+use std::collections::BTreeMap;
+
+use crate::support::*;
+
+#[test]
+fn paused_clones_send_under_no_old_key_as_they_wake() {
+    let sends = |seed, broken| {
+        let mut fleet = fleet_of(seed, (0..3).map(edge));
+        fleet.broken = broken;
+        fleet.run_for(s(6.0));
+        let last = fleet.epoch(0) + 2;
+        fleet.clone_fleet();
+        (3..6).for_each(|index| fleet.pause(index));
+        (0..3).for_each(|index| fleet.restart(index));
+        fleet.confirm(revoke("thief"));
+        fleet.run_for(s(12.0));
+        fleet.archive_latency = s(0.5);
+        (3..6).for_each(|index| fleet.resume(index));
+        fleet.run_until(s(10.0), |it| {
+            it.machines[3..].iter().filter_map(|m| m.lease(it.now)).any(|it| it.sequence <= last)
+        })
+    };
+    assert_eq!((0..20).find(|seed| sends(*seed, None)), None);
+    assert!(sends(0, Some(Rule::RecheckAfterStall)));
+}
+
+/// Both copies hold the grant, so the archive shows no conflict. The leader may wake well before its quorum.
+#[test]
+fn edges_that_wake_serve_with_a_grant_that_their_clones_have_confirmed() {
+    for (seed, later) in (0..20).zip([0.0, 4.0].into_iter().cycle()) {
+        let mut fleet = fleet_of(seed, (0..2).map(edge));
+        fleet.confirm(revoke("friend"));
+        fleet.run_for(s(6.0));
+        let [leader, other] = fleet.roles();
+        fleet.set_archive_up(false);
+        assert_eq!(fleet.edit(leader, unrevoke("friend")).unwrap().standing, Standing::Waiting);
+        fleet.set_archive_up(true);
+        fleet.clone_fleet();
+        (0..2).for_each(|index| fleet.pause(index));
+        assert!(fleet.run_until(s(3.0), |it| !it.is_revoked(2, "friend")));
+        (2..4).for_each(|index| fleet.stop(index));
+        fleet.run_for(s(3.0));
+        fleet.archive_latency = s(0.05);
+        fleet.resume(leader);
+        fleet.run_for(s(later));
+        fleet.resume(other);
+        fleet.holds_for(10.0, |it| {
+            it.running().all(|index| !it.serves(index) || !it.is_revoked(index, "friend"))
+        });
+        assert!(fleet.is_settled());
+    }
+}
+
+/// The edge that saw the era begin has lost its count. The third first hears of the era as the leader wakes.
+#[test]
+fn an_edge_that_missed_the_start_of_an_era_does_not_bear_out_a_leader_whose_clocks_stopped() {
+    for (seed, restarts) in (0..20).zip([true, false].into_iter().cycle()) {
+        let mut fleet = fleet_of(seed, (0..3).map(edge));
+        fleet.run_for(s(3.0));
+        let [leader, witness, late] = fleet.roles();
+        let time = |it: &Cluster, index: usize| {
+            it.node(index).timing().fleet_time(it.machines[index].clock(it.now))
+        };
+        if restarts {
+            fleet.stop(late)
+        } else {
+            fleet.pause(late)
+        }
+        let jump = || Input::ClockJumped(s(3.0));
+        [leader, witness].into_iter().for_each(|index| fleet.deliver(index, s(0.0), jump()));
+        fleet.run_for(s(0.1));
+        assert!(fleet.run_until(s(2.0), |it| time(it, leader).is_some()));
+        let (began, before) = (fleet.now, time(&fleet, leader).unwrap());
+        fleet.pause(leader);
+        fleet.run_for(s(4.0));
+        fleet.deliver(witness, s(0.0), jump());
+        fleet.run_for(s(1.0));
+        if restarts {
+            fleet.start(late)
+        } else {
+            fleet.resume(late)
+        }
+        fleet.resume_with_stopped_clock(leader, false);
+        fleet.run_for(s(2.0));
+        fleet.holds_for(10.0, |it| {
+            let mut times = it.running().filter_map(|index| time(it, index));
+            times.all(|time| time + s(0.5) > before + (it.now - began))
+        });
+        assert!(fleet.is_settled());
+    }
+}
+
+/// After a gap an epoch begins at once, whether the edges were paused, lost the time, or were cut apart.
+#[test]
+fn clones_that_return_together_from_a_long_outage_share_no_epoch_number() {
+    for (seed, outage) in (0..400).zip([0, 1, 0, 2].into_iter().cycle()) {
+        let mut fleet = fleet_of(seed, (0..3).map(edge));
+        fleet.run_for(s(30.0));
+        fleet.clone_fleet();
+        let all = Vec::from_iter(0..6);
+        match outage {
+            2 => fleet.network.cut(&all, &all),
+            _ => all.iter().for_each(|index| fleet.pause(*index)),
+        }
+        fleet.run_for(s(if outage == 1 { 9.0 } else { 40.0 }));
+        fleet.network.cuts.clear();
+        match outage {
+            1 => all.iter().for_each(|index| fleet.resume_with_stopped_clock(*index, true)),
+            _ => all.iter().for_each(|index| fleet.resume(*index)),
+        }
+        let mut used = BTreeMap::new();
+        let repeats = fleet.run_until(s(3.0), |fleet| {
+            let mut leases = fleet.machines.iter().filter_map(|it| it.lease(fleet.now));
+            leases.any(|epoch| used.entry(epoch.sequence).or_insert(epoch.clone()) != epoch)
+        });
+        assert!(!repeats, "an epoch number has two secrets in seed {seed}");
+    }
+}
+
+#[test]
+fn an_epoch_that_follows_a_gap_waits_only_a_second_for_an_archive_that_hangs() {
+    let mut fleet = fleet(3);
+    fleet.archive_latency = s(600.0);
+    fleet.run_for(s(3.0));
+    let before = fleet.epoch(0);
+    (0..3).for_each(|index| fleet.deliver(index, s(0.0), Input::ClockJumped(s(3.0))));
+    fleet.run_for(s(1.6));
+    assert!(fleet.is_settled() && fleet.epoch(0) > before);
+}

@@ -1,0 +1,18 @@
+# Bug 1203: clones that returned together used one epoch number with two secrets
+
+**Found by** the fleet's simulation ([bug 1035](bug-1035-excuses-that-were-left.md)).
+
+**How it showed.** A fleet and its clone came back from an outage at the same moment, and both sent under the same number.
+
+**Cause.** An epoch is marked in the archive after it is committed, which is 14.6 s before it starts. One that follows a gap starts at once.
+
+**Fix.** The group's value names such an epoch as withheld, and no edge shows it until the leader has marked it, or 1 s of it has passed. The copy that finds the other's mark dissolves first.
+
+| Option | Why not |
+|---|---|
+| Start the epoch a fixed time later | Every gap would cost all of that time. |
+| Mark before proposing | A leader that died in between would leave a mark that its successor takes for a clone's. |
+
+**Cost.** Channels return one mark later after a gap, or 1 s later if the archive is down. An edge of 0.5 skips the new field, and behaves as before. Copies whose archive takes over 1 s can still share a number until it answers.
+
+**Test.** `clones_that_return_together_from_a_long_outage_share_no_epoch_number`, which failed before, and now also plays cuts and stopped clocks. `an_epoch_that_follows_a_gap_waits_only_a_second_for_an_archive_that_hangs` bounds the cost.
