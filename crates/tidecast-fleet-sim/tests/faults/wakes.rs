@@ -129,3 +129,19 @@ fn an_epoch_that_follows_a_gap_waits_only_a_second_for_an_archive_that_hangs() {
     fleet.run_for(s(1.6));
     assert!(fleet.is_settled() && fleet.epoch(0) > before);
 }
+
+#[test]
+fn a_lockout_waits_until_an_epoch_that_was_withheld_is_in_use() {
+    let mut fleet = fleet(3);
+    fleet.run_for(s(3.0));
+    let position = fleet.edit(0, revoke("thief")).unwrap().position;
+    fleet.archive_latency = s(600.0);
+    fleet.network.cut(&[0, 1, 2], &[0, 1, 2]);
+    fleet.run_for(s(30.0));
+    fleet.network.cuts.clear();
+    let has_locked_out = |it: &Cluster| it.node(0).timing().has_locked_out(position, it.now);
+    assert!(fleet.run_until(s(5.0), |it| it.machines[0].is_current(it.now)));
+    fleet.run_for(s(0.6));
+    assert!(!fleet.serves(0) && !has_locked_out(&fleet));
+    assert!(fleet.run_until(s(1.0), has_locked_out) && fleet.serves(0));
+}

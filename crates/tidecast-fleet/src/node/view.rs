@@ -33,6 +33,7 @@ pub struct Timing {
     trusted_until: Time,
     current_at: Option<Time>,
     stragglers_until: FleetTime,
+    withholds_epoch: bool,
 }
 
 impl Timing {
@@ -61,7 +62,7 @@ impl Timing {
     /// Whether every epoch that begins from now on is closed to the consoles that were revoked at a position.
     pub fn has_locked_out(&self, revocation: Position, now: Time) -> bool {
         let due = (revocation.last_epoch_start + CLOCK_MARGIN).max(self.stragglers_until);
-        self.is_current(now) && self.fleet_time(now) >= Some(due)
+        self.is_current(now) && !self.withholds_epoch && self.fleet_time(now) >= Some(due)
     }
 }
 
@@ -110,6 +111,7 @@ impl Node {
             trusted_until: self.clock.trusted_until(),
             current_at: member.reads.current_at,
             stragglers_until: member.applied.stragglers_until,
+            withholds_epoch: member.applied.withheld.is_some(),
         })
     }
 
