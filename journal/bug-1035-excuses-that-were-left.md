@@ -30,4 +30,5 @@ In seed 3200009932, as it was then drawn, a fleet and its clone were paused toge
 
 ## A seed of the consoles' simulation that moved
 
-The second reading of [bug 1031](bug-1031-misled-by-a-leader-that-wakes.md) redraws those runs. Seed 37 of `a_lossy_home_is_answered_in_time_when_its_edges_fail_in_turn` lost its silence, and of the seeds from 32 to about 1,550, only 1222 and 1407 had one. The second has lost it since. The test now pins 1222, and 37 must pass. That seed was not run on the code before, so it was not shown that its silence is old.
+The second reading of [bug 1031](bug-1031-misled-by-a-leader-that-wakes.md) redraws those runs. Seed 37 of `a_lossy_home_is_answered_in_time_when_its_edges_fail_in_turn` lost its silence, and of the seeds from 32 to about 1,550, only 1222 and 1407 had one. The second has lost it since. The test now pins 1222, and 37 must pass.
+The seeds from 32 to 3031 were later run on both 7778b48a and 873ed00a. Four had a silence with 0.5 (37, 1407, 2767 and 2889), and five afterwards (720, 1222, 2026, 2889 and 2925). So the silence is old, and these counts show no change in its rate. All came within 3 s of the same moment but for 720, whose console got no answer to 11 datagrams in a row. A late forgery passed in 22 seeds before, and in 25 after.
