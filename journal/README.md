@@ -720,6 +720,16 @@ Each entry says how a bug showed, what caused it, what was tried and what the fi
 | [1159](bug-1159-seeds-that-the-stricter-checker-fails.md) | Five more seeds that fail now that the checker excuses less |
 | [1220](bug-1220-waiting-changes-of-voters.md) | An edge dies while a change of voters waits |
 | [1222](bug-1222-offers-and-an-abandoned-archive.md) | What the last changes to offers and moves broke |
+| [1240](bug-1240-rollback-lapsed-with-its-voters.md) | Changes to a branch returned in part, or wrongly |
+| [1243](bug-1243-keys-in-lzma-and-wrapped-base64.md) | `publish` missed keys in LZMA, Deflate64, wrapped base64 and long Zstandard |
+| [1260](bug-1260-long-file-replaced-a-save-on-exfat.md) | On a disk with no hard links, a long file still replaced one that had just been made |
+| [1261](bug-1261-bad-sector-ruined-a-game.md) | One unreadable sector in a long file took the game away |
+| [1262](bug-1262-unreadable-record-stopped-updates.md) | An unreadable record stopped every update |
+| [1263](bug-1263-long-tmpdir-broke-a-tunnel.md) | A long TMPDIR broke the tunnel to an IPv6 address |
+| [1264](bug-1264-leads-and-debts-of-the-c-library.md) | One lead in the C library, and two tests that it lacked |
+| [1265](bug-1265-what-a-console-cannot-know-of-a-folder.md) | Three cases in which a console can't know what a folder is |
 | [1280](bug-1280-watch-changed-the-edges.md) | `watch` changed a gauge on the edges |
 | [1300](bug-1300-restored-folder-forgot-a-studio.md) | A restored folder gave a new studio the names of one that it had forgotten |
 | [1301](bug-1301-build-listed-without-its-part.md) | `publish` exited 0 though the edges had lost a part of its build |
+| [1302](bug-1302-link-that-becomes-a-folder.md) | An update counted on files behind a link that it was about to remove |
+| [1303](bug-1303-unreadable-work-file.md) | An unreadable sector in `PATH.resume` stopped a download for good |

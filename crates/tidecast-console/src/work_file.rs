@@ -1,5 +1,6 @@
 //! A file that one download keeps until it is over.
 
+use std::collections::BTreeSet;
 use std::fs::{self, File, OpenOptions, TryLockError};
 use std::io::{self, ErrorKind, Read};
 use std::ops::Range;
@@ -12,6 +13,7 @@ use std::time::Duration;
 use rustix::fs::{FallocateFlags, OFlags, SeekFrom, fallocate, seek};
 use rustix::io::Errno;
 
+use crate::page_cache::PAGE;
 use crate::{proof, room};
 
 /// A file's lock is awaited for a second, if whoever has it is only looking whether it is in use.
@@ -147,11 +149,29 @@ impl WorkFile {
         let (zeros, end) =
             (vec![0; 1 << 20], (range.start + used).min(self.file.metadata()?.len()));
         (range.start..end).step_by(zeros.len()).try_for_each(|offset| {
-            self.write(&zeros[..zeros.len().min((end - offset) as usize)], offset)
+            self.write_once(&zeros[..zeros.len().min((end - offset) as usize)], offset)
         })
     }
 
     pub fn write(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
+        self.write_once(bytes, offset).or_else(|error| {
+            // A page that is only partly written is read first, so a bad sector would fail every try.
+            let (page, last) = (PAGE as u64, offset + bytes.len().saturating_sub(1) as u64);
+            let is_bad = |start: &u64| {
+                let read = self.file.read_at(&mut [0; PAGE], *start);
+                read.is_err_and(|error| Errno::from_io_error(&error) == Some(Errno::IO))
+            };
+            let ends = [offset, last].into_iter().map(|at| at - at % page);
+            let bad = BTreeSet::from_iter(ends.filter(is_bad));
+            if bad.is_empty() {
+                return Err(error);
+            }
+            bad.into_iter().try_for_each(|start| self.erase(start..start + page, page))?;
+            self.write_once(bytes, offset)
+        })
+    }
+
+    fn write_once(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
         self.file.write_all_at(bytes, offset).map_err(naming("can't write", &self.path))
     }
 

@@ -148,6 +148,8 @@ impl Survey {
                 self.is_kept.resize(entry.piece_numbers().end, true);
                 continue;
             }
+            // Its path may lead to a file through a link, which is about to go.
+            let has_old = found.is_some() || self.moved.contains_key(&*place);
             match found {
                 None => {}
                 Some(Stat::Folder(_)) => folders.push(place.into_owned()),
@@ -163,7 +165,9 @@ impl Survey {
                     self.add_leaver(&place, whose, &found);
                 }
             }
-            if !wanted.is_empty() {
+            if !has_old {
+                self.is_kept.resize(entry.piece_numbers().end, false);
+            } else if !wanted.is_empty() {
                 let old = site.hashes_if_file(&self.old(site, entry.path))?;
                 self.is_kept.extend(wanted.iter().zip(0..).map(|(it, at)| old.get(at) == Some(it)));
                 for (_, at) in old.iter().zip(0..).filter(|it| *it.0 == UNREADABLE) {

@@ -133,6 +133,21 @@ fn a_link_that_has_become_a_folder_is_no_longer_followed() {
 }
 
 #[test]
+fn a_file_behind_a_link_that_becomes_a_folder_is_not_counted_on() {
+    let _turn = take_turn();
+    let (bytes, link) = (noise(1, 4 * MIB), Node::Link("lib".into()));
+    let both = Tree::default().file("lib/engine", bytes.clone());
+    let (old, new) = (both.clone().with("lib64", link), both.file("lib64/engine", bytes));
+    let (studio, home) = (Studio::publish(&[&old, &new], 1), TempDir::new().unwrap());
+    with_private_mounts(|| {
+        system(&format!("mount -t tmpfs -o size=10m tmpfs {}", home.path().display()));
+        player(&home).get_exactly(&studio, 0);
+        let has_updated = player(&home).try_get(&studio, 1).is_ok();
+        assert!(player(&home).tree() == studio.trees[usize::from(has_updated)]);
+    });
+}
+
+#[test]
 fn a_file_in_use_stops_the_update_only_if_it_would_change() {
     let _turn = take_turn();
     let (studio, home) = (shifted(), TempDir::new().unwrap());

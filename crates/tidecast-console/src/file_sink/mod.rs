@@ -280,7 +280,7 @@ impl FileSink {
     fn size_files(&self, layout: &Layout) -> io::Result<()> {
         ownership::mark(self.partial.file());
         self.resize(layout.length())?;
-        self.record.prepare(layout).map_err(naming("can't write", self.record.0.path()))
+        self.record.prepare(layout)
     }
 
     fn start_writer(&mut self, layout: Layout) {

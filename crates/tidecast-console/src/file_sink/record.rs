@@ -14,7 +14,7 @@ use tidecast_wire::ids::{BlockIndex, ObjectId};
 use tidecast_wire::proof::{NO_SIBLING, Node};
 
 use crate::Layout;
-use crate::work_file::WorkFile;
+use crate::work_file::{WorkFile, naming};
 
 pub const MAGIC: &[u8; 18] = b"tidecast-resume-1\n";
 pub const HEADER_LEN: usize = MAGIC.len() + 32 + 8 + 1;
@@ -42,12 +42,13 @@ impl Record {
     /// Writes the header and reserves every slot, so that a disk that fills up loses no claim.
     pub fn prepare(&self, layout: &Layout) -> io::Result<()> {
         let (file, length) = (self.0.file(), Self::length(layout));
-        file.set_len(length)?;
-        match fallocate(file, FallocateFlags::empty(), 0, length) {
-            Ok(()) | Err(Errno::OPNOTSUPP) => {}
-            Err(errno) => return Err(errno.into()),
-        }
-        file.write_all_at(&header(MAGIC, layout), 0)
+        let reserve = || match fallocate(file, FallocateFlags::empty(), 0, length) {
+            Ok(()) | Err(Errno::OPNOTSUPP) => Ok(()),
+            Err(errno) => Err(errno.into()),
+        };
+        let sized = file.set_len(length).and_then(|()| reserve());
+        sized.map_err(naming("can't write", self.0.path()))?;
+        self.0.write(&header(MAGIC, layout), 0)
     }
 
     /// The room that [`Self::prepare`] still needs.
@@ -61,10 +62,7 @@ impl Record {
 
     /// Claims blocks whose bytes are already synced.
     pub fn claim(&self, claims: &[Claim]) -> io::Result<()> {
-        let file = self.0.file();
-        claims
-            .iter()
-            .try_for_each(|claim| file.write_all_at(claim.proof.as_flattened(), claim.offset))
+        claims.iter().try_for_each(|claim| self.0.write(claim.proof.as_flattened(), claim.offset))
     }
 
     /// What a block's slot holds, if anything. An object of one block has an empty proof.

@@ -3,7 +3,6 @@
 //! A decoded span goes straight to the disk, which costs a quarter of the CPU time that the page
 //! cache does. A single block is too small for that, as its writer would mostly wait.
 
-use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
@@ -45,12 +44,11 @@ impl Writer {
 
     fn try_write(&self, first: BlockIndex, bytes: &[u8], is_span: bool) -> io::Result<()> {
         let offset = self.layout.block_range(first).start;
-        let write = |file: &File| file.write_all_at(bytes, offset);
-        let written = match is_span && self.writes_spans_directly {
-            true => self.data.direct(write),
-            false => self.data.cached(write),
-        };
-        written.map_err(naming("can't write", self.partial.path()))
+        match is_span && self.writes_spans_directly {
+            true => (self.data.direct(|file| file.write_all_at(bytes, offset)))
+                .map_err(naming("can't write", self.partial.path())),
+            false => self.data.cached(|_| self.partial.write(bytes, offset)),
+        }
     }
 
     fn note(&self, block: BlockIndex, checksum: Checksum, proof: &[Node]) -> io::Result<()> {

@@ -1,0 +1,40 @@
+#!/usr/bin/env python3
+"""One unreadable sector in a paused download's `.resume` stops it for good.
+
+The drive would remap the sector if it were written. The same stops a folder's update.
+Expected: "damage to a file costs only what it hits". With CONTROL=1 the sector is overwritten with zeros instead.
+It must pass.
+"""
+
+import signal
+import time
+from pathlib import Path
+
+from folders_lib import CONTROL, MB, admin, bug, differences, end, fine, get, main, need, noise, start_get
+from worn_lib import spoil, worn_disk
+
+
+def body():
+    pack, record = noise("pack", 8 * MB), Path("disk/pack.resume")
+    Path("source").write_bytes(pack)
+    admin("publish", "source", "--name", "pack")
+    with worn_disk():
+        first = start_get("pack", "disk/pack", "--unicast-only", "--max-rate", "1Mbit")
+        while not (record.exists() and record.stat().st_size and Path("disk/pack.partial").stat().st_blocks > 64):
+            need(first.poll() is None, "the first download has ended")
+            time.sleep(0.05)
+        first.send_signal(signal.SIGINT)
+        end(first)
+        if CONTROL:
+            with record.open("r+b") as file:
+                file.write(bytes(4096))
+        else:
+            spoil(record, 0)
+        for _ in range(2):
+            code, words = get("pack", "disk/pack", "--unicast-only")
+            if code == 0 and not differences("disk", {"pack": pack}):
+                fine("it resumed")
+        bug(f"two tries failed: {words}")
+
+
+main(body)
