@@ -94,6 +94,8 @@ impl Status {
 
 /// Runs the body of an exported function.
 pub(crate) fn guard(body: impl FnOnce() -> Result<()>) -> Status {
+    #[cfg(target_os = "linux")]
+    crate::linux::crypto_heap::install();
     let outcome = catch_unwind(AssertUnwindSafe(body)).unwrap_or_else(|panic| {
         let why = panic.downcast_ref::<String>().map(String::as_str);
         let why = why.or(panic.downcast_ref::<&str>().copied()).unwrap_or("no message");

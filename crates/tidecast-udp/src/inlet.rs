@@ -134,8 +134,8 @@ impl Spool {
         let spool =
             Arc::new(Self { most_batches, state, filled: Waker::new()?, ending: Waker::new()? });
         let own = spool.clone();
-        // glibc ends the process if a new thread finds no memory.
-        memmap2::MmapMut::map_anon(1 << 20)?;
+        // glibc ends the process if a new thread finds no memory, once its stack has taken 2 MiB.
+        memmap2::MmapMut::map_anon(8 << 20)?;
         let thread = thread::Builder::new().name("spool".into()).spawn(move || {
             if let Err(error) = own.run(&socket, granted / BUFFER_SHARE) {
                 own.state().failure = Some(error);

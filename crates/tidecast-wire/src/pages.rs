@@ -51,9 +51,9 @@ impl Pages {
     }
 }
 
-/// Whether the system has a little memory left to give.
+/// Whether the system has memory left for a thread's stack of 2 MiB, and for others that start just then.
 pub fn has_room() -> bool {
-    MmapMut::map_anon(HUGE_PAGE / 2).is_ok()
+    MmapMut::map_anon(8 << 20).is_ok()
 }
 
 /// A part of some [`Pages`].

@@ -5,7 +5,7 @@ use std::collections::HashSet;
 use minicbor::{Decode, Encode};
 use tidecast_wire::ids::Name;
 
-use super::naming::{Versioned, differ_in_a_commit, is_stage, split, words};
+use super::naming::{Versioned, differ_in_a_commit, end_alike, is_stage, split, stem, words};
 use crate::index::Index;
 use crate::manifest::{BuildId, Entry, Manifest, PieceHash, folded, name_of, parent};
 
@@ -115,11 +115,13 @@ fn said_by(old_names: &Names, new_names: &Names) -> Said {
     if let Some((old, new)) = versioned.as_ref().filter(|(old, new)| old.product == new.product) {
         // What looks like the version may be an engine's, with the game's name after it.
         let mut pairs = old.variant.iter().zip(&new.variant);
-        let has_other_words = pairs.any(|(old, new)| are_other_words(old, new));
+        let has_other_words =
+            pairs.any(|(old, new)| stem(old).zip(stem(new)).is_some_and(|(old, new)| old != new));
         match (old.is_sure && new.is_sure, old.variant == new.variant) {
             (true, true) => return Said::OneBuildLine,
             (true, false) if has_other_words => {}
             (true, false) | (false, true) => return Said::OneProduct,
+            (false, false) if end_alike(&old.variant, &new.variant) => return Said::OneProduct,
             (false, false) => {}
         }
     }

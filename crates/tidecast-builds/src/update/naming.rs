@@ -13,6 +13,8 @@ pub struct Versioned<'a> {
 /// A longer bare number may be a product's code, as in `app-440` and `sku-10442`.
 const DIGITS_IN_A_COUNT: usize = 2;
 const DIGITS_IN_A_COMMIT: usize = 6;
+/// Fewer letters before a number only say what it counts, as in `b12` and `r13`.
+const LETTERS_IN_A_NAME: usize = 3;
 
 impl<'a> Versioned<'a> {
     /// The clearest form wins, so the product of `kestrel-2-1.0` is `kestrel-2`.
@@ -31,7 +33,7 @@ impl<'a> Versioned<'a> {
             return Some(around(at, "", true));
         } else if let Some(at) = (0..words.len()).find(|at| is_date(&words[*at..].concat())) {
             let mut dated = around(at, "", false);
-            dated.variant.retain(|word| !is_number(word));
+            dated.variant.retain(|word| !is_number(&word.replace(['T', 'Z', ':'], "")));
             return Some(dated);
         }
         let bare = (words.iter().rposition(|word| is_commit(word)))
@@ -43,6 +45,22 @@ impl<'a> Versioned<'a> {
             Some(around(at, split(words[at]).0, false))
         })
     }
+}
+
+/// Whether the words after two versions say only which commit or stage each build is, or one name has none.
+pub fn end_alike(one: &[&str], other: &[&str]) -> bool {
+    let telling = |word: &&&str| !is_commit(word) && !is_stage(word);
+    one.is_empty()
+        || other.is_empty()
+        || one.iter().filter(telling).eq(other.iter().filter(telling))
+}
+
+/// The letters of a word that may be a game's name, as `kestrel2` may. A commit is none, even after git's `g`.
+pub fn stem(word: &str) -> Option<&str> {
+    let (letters, rest) = split(word);
+    let is_hash = word.len() >= DIGITS_IN_A_COMMIT && is_hex(word.trim_start_matches('g'));
+    let is_numbered = letters.len() >= LETTERS_IN_A_NAME && is_number(rest) && !is_hash;
+    Some(letters).filter(|_| (rest.is_empty() || is_numbered) && !is_stage(word))
 }
 
 /// Whether two names differ only in a commit. One hash in eleven looks like a code, so one of the two may.

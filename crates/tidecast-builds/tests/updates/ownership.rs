@@ -184,6 +184,20 @@ fn one_layout_makes_no_versions_of_builds_whose_names_do_not_say_so() {
         ("kestrel-2027-01-09", "kestrel-2027-02-01", 1, true),
         ("kestrel-1.0", "kestrel-2.0-rc1", 1, true),
         ("kestrel-10442", "kestrel-10467", 16, true),
+        ("ue-5.3-kestrel2-1.0", "ue-5.3-falcon-1.0", 4, false),
+        ("acme-v2-kestrel1", "acme-v2-falcon1", 4, false),
+        ("kestrel-1.0-hotfix1", "kestrel-1.0-hotfix2", 1, true),
+        ("kestrel-1.0-abc1234", "kestrel-1.1-fed4321", 1, true),
+        ("kestrel-1.0-7-gabc1234", "kestrel-1.0-9-gfed4321", 1, true),
+        ("kestrel-2027-01-09-3fa9c1", "kestrel-2027-01-10-77ab01", 1, true),
+        ("kestrel-2027-01-09-3fa9c1-win64", "kestrel-2027-01-10-441790-win64", 1, true),
+        ("kestrel-2027-01-09T1030", "kestrel-2027-01-10T0915", 1, true),
+        ("kestrel-41", "kestrel-42-hotfix", 1, true),
+        ("kestrel-41-beta", "kestrel-42", 1, true),
+        ("kestrel-41-beta", "kestrel-42-rc1", 1, true),
+        ("acme-2027-01-09-kestrel", "acme-2027-01-09-falcon", 4, false),
+        ("acme-x86-kestrel", "acme-x86-kestrel-racing", 4, false),
+        ("kestrel-2-3fa9c1", "kestrel-3-77ab01", 4, false),
     ] {
         let [first, second] = &with_one_engine(engine);
         let split = |name: &'static str| name.split(|it: char| it.is_ascii_digit()).next();
@@ -204,6 +218,16 @@ fn one_layout_makes_no_versions_of_builds_whose_names_do_not_say_so() {
 fn a_game_that_is_mostly_the_same_engine_is_refused_though_no_name_has_a_version() {
     let [first, second] = &with_one_engine(16);
     let studio = Studio::with_names(&[("sku-10442", first), ("sku-20917", second)], 1, None);
+    assert!(Player::with(&studio, 0).try_get(&studio, 1).is_err(), "the game was replaced");
+}
+
+/// A known issue. `kestrel-1.0-win64` and `kestrel-1.0-win64-hotfix` would give just the same inputs.
+#[test]
+#[should_panic(expected = "the game was replaced")]
+fn a_game_is_refused_though_its_name_only_adds_a_word_after_a_version() {
+    let [first, second] = &with_one_engine(4);
+    let builds = [("ue-5.3-kestrel", first), ("ue-5.3-kestrel-racing", second)];
+    let studio = Studio::with_names(&builds, 1, None);
     assert!(Player::with(&studio, 0).try_get(&studio, 1).is_err(), "the game was replaced");
 }
 

@@ -2,6 +2,7 @@
 
 mod client;
 mod control;
+pub(crate) mod crypto_heap;
 mod download;
 mod file;
 mod folder;

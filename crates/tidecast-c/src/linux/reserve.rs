@@ -15,7 +15,7 @@ use crate::status::{Result, Status};
 
 /// It has room for a decoder, and for what arrives until a download has stopped. It takes only addresses until then.
 pub(super) const RESERVE: usize = 64 << 20;
-/// This is given back when memory runs out. The C library and AWS-LC allocate by themselves, and may abort too.
+/// This is given back when memory runs out. glibc allocates by itself, and may abort too.
 const BALLAST: usize = 2 << 20;
 
 #[global_allocator]
@@ -171,8 +171,30 @@ mod tests {
 
     use super::*;
 
+    /// There is one halt for the whole process.
+    static TURN: Mutex<()> = Mutex::new(());
+
+    #[test]
+    fn the_cryptography_is_served_from_the_reserve_too() {
+        let _turn = TURN.lock().unwrap_or_else(PoisonError::into_inner);
+        let download = || {
+            halt::set(true);
+            // SAFETY: each call is given the block that the last one gave.
+            unsafe {
+                let block = aws_lc_sys::OPENSSL_malloc(3);
+                block.cast::<[u8; 3]>().write(*b"key");
+                let block = aws_lc_sys::OPENSSL_realloc(block, 5000);
+                assert!(is_reserved(block.cast()) && block.cast::<[u8; 3]>().read() == *b"key");
+                aws_lc_sys::OPENSSL_free(block);
+            }
+            Ok(())
+        };
+        assert_eq!(crate::status::guard(|| guarding(download)), Status::Ok);
+    }
+
     #[test]
     fn a_shortage_halts_only_the_downloads_that_are_running() {
+        let _turn = TURN.lock().unwrap_or_else(PoisonError::into_inner);
         let run_short = |bytes| {
             let layout = Layout::array::<u8>(bytes).unwrap();
             let block = allocate(layout, null_mut);
