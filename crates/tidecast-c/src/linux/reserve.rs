@@ -165,18 +165,22 @@ fn state() -> MutexGuard<'static, State> {
     STATE.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
+/// A halt is for the whole process, and would keep another test from starting a thread.
+#[cfg(test)]
+pub(super) fn take_turn() -> MutexGuard<'static, ()> {
+    static TURN: Mutex<()> = Mutex::new(());
+    TURN.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
 #[cfg(test)]
 mod tests {
     use tidecast_console::Control;
 
     use super::*;
 
-    /// There is one halt for the whole process.
-    static TURN: Mutex<()> = Mutex::new(());
-
     #[test]
     fn the_cryptography_is_served_from_the_reserve_too() {
-        let _turn = TURN.lock().unwrap_or_else(PoisonError::into_inner);
+        let _turn = take_turn();
         let download = || {
             halt::set(true);
             // SAFETY: each call is given the block that the last one gave.
@@ -194,7 +198,7 @@ mod tests {
 
     #[test]
     fn a_shortage_halts_only_the_downloads_that_are_running() {
-        let _turn = TURN.lock().unwrap_or_else(PoisonError::into_inner);
+        let _turn = take_turn();
         let run_short = |bytes| {
             let layout = Layout::array::<u8>(bytes).unwrap();
             let block = allocate(layout, null_mut);

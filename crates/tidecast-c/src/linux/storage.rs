@@ -199,6 +199,7 @@ mod tests {
 
     #[test]
     fn the_rows_of_a_storage_that_holds_every_block_stay_until_it_has_finished() {
+        let _turn = crate::linux::reserve::take_turn();
         let folder = tempfile::tempdir().unwrap();
         let path = folder.path().join("rows");
         let layout = Layout::new(ObjectId([1; 32]), 1 << 14, 14).unwrap();
