@@ -1,6 +1,7 @@
 //! Makes the titles of a build.
 
 mod delta;
+mod draft;
 mod packer;
 mod release;
 mod scan;

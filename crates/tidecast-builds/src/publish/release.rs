@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 use tempfile::TempDir;
 use tidecast_wire::ids::Name;
 
+use super::draft::{Candidate, Draft};
 use super::packer;
 use super::scan::Build;
 use super::tally::Report;
@@ -17,8 +18,9 @@ use crate::manifest::BuildId;
 /// The titles of one build, as files that last as long as this does.
 pub struct Release<'a> {
     build: &'a Build,
-    index: Index,
-    inherited: Vec<Patch>,
+    draft: Draft,
+    /// The builds that it may have followed when it was first published.
+    candidates: Vec<Candidate>,
     parts: Vec<(Part, PathBuf)>,
     folder: TempDir,
     encryption: Option<Derivation>,
@@ -53,7 +55,7 @@ impl<'a> Release<'a> {
         let ways = [None, Some(Derivation::FromBytes), Some(Derivation::FromHash)];
         for encryption in ways.into_iter().filter(|it| it.is_some() == is_preload) {
             let release = Self::make(name, build, (spool, encryption), report)?;
-            if is_listed(&release.index.full) {
+            if is_listed(&release.draft.index.full) {
                 return Ok(release);
             }
         }
@@ -83,30 +85,32 @@ impl<'a> Release<'a> {
         let (patches, earlier, kin) = Default::default();
         let index =
             Index { build: build.id(), size: build.size(), serial: 1, full, patches, earlier, kin };
-        Ok(Self { build, index, inherited: Vec::new(), parts, folder, encryption, report })
+        Ok(Self {
+            build,
+            draft: Draft::new(index),
+            candidates: Vec::new(),
+            parts,
+            folder,
+            encryption,
+            report,
+        })
     }
 
     /// Puts this build after an earlier one, whose patches then lead consoles here too. Call it for
     /// the newest first, as an index has room for only so many.
     pub fn follow(&mut self, earlier: &Index) {
-        self.come_after(earlier);
-        // This build's players may still be waiting for the key of a preload that others have.
-        let is_plain = |part: &Part| part.key.is_none();
-        self.index
-            .earlier
-            .extend(is_plain(&earlier.full).then(|| (earlier.build, earlier.full.clone())));
-        self.inherited.extend(earlier.patches.iter().filter(|it| is_plain(&it.part)).cloned());
+        self.draft.follow(earlier);
     }
 
     /// Only puts it after that build, whose name it does not give away.
     pub fn come_after(&mut self, earlier: &Index) {
-        self.index.serial = self.index.serial.max(earlier.serial.saturating_add(1));
+        self.draft.come_after(earlier);
     }
 
     /// Records the studio's word that `old` is a version of the same game, as are those that its index has such
     /// a word of. Either build may then replace the other in a folder, however little they share.
     pub fn declare_version_of(&mut self, old: BuildId, its_index: Option<&Index>) {
-        let kin = self.index.kin.get_or_insert_default();
+        let kin = self.draft.index.kin.get_or_insert_default();
         kin.retain(|other| *other != old);
         kin.insert(0, old);
         for further in its_index.iter().flat_map(|index| index.kin.iter().flatten()) {
@@ -120,7 +124,7 @@ impl<'a> Release<'a> {
     /// Makes a patch for consoles that have `old`, and returns its length. With `None`, it would
     /// have saved them nothing.
     pub fn patch_from(&mut self, old: &Build) -> Result<Option<u64>> {
-        self.patch(old, self.build, &self.index.full.owner.clone())
+        self.patch(old, self.build, &self.draft.index.full.owner.clone())
     }
 
     /// The same for a rollback from this build to `old`, which was published as `name`.
@@ -133,15 +137,40 @@ impl<'a> Release<'a> {
             return Ok(Some(0));
         }
         let path = self.folder.path().join(format!("patch-{}", self.parts.len()));
-        let encryption = self.encryption.filter(|_| to.id() == self.index.build);
+        let encryption = self.encryption.filter(|_| to.id() == self.draft.index.build);
         let part = packer::write(Some(from), (to, owner), (&path, encryption), self.report)?;
         let length = part.length;
-        if to.id() == self.index.build && length >= self.index.full.length {
+        if to.id() == self.draft.index.build && length >= self.draft.index.full.length {
             return fs::remove_file(&path).map(|()| None).map_err(cant("remove", path.display()));
         }
-        self.index.patches.push(Patch { from: from.id(), to: to.id(), part: part.clone() });
+        self.draft.index.patches.push(Patch { from: from.id(), to: to.id(), part: part.clone() });
         self.parts.push((part, path));
         Ok(Some(length))
+    }
+
+    /// Makes every patch that a publish may have made with `old`, if the build's index is lost. Call it for the
+    /// newest first, with the index of `old` if the fleet has that.
+    pub fn consider(&mut self, old: &Build, index: Option<&Index>) -> Result<()> {
+        let listed = self.draft.index.patches.len();
+        if let Some(Index { full, .. }) = index {
+            let parts = self.parts.len();
+            self.patch_back_to(old, &full.owner)?;
+            let is_made = self.parts.len() > parts;
+            // Version 0.5 made a plain patch back to a preload, which must not be published again.
+            if let Some((_, path)) = self.parts.pop_if(|_| full.key.is_some() && is_made) {
+                fs::remove_file(&path).map_err(cant("remove", path.display()))?;
+            }
+        }
+        let back = self.draft.index.patches.drain(listed..).next();
+        self.patch_from(old)?;
+        let forward = self.draft.index.patches.drain(listed..).next();
+        self.candidates.push(Candidate { index: index.cloned(), back, forward });
+        Ok(())
+    }
+
+    /// The lost index, among all that the builds which it has [considered](Self::consider) could have given.
+    pub fn find_index(&self, is_it: impl Fn(&Index) -> bool) -> Option<Index> {
+        self.draft.find(&self.candidates, 0, &is_it)
     }
 
     /// The full title and the patches, each with its file. Publish them before the index, so that
@@ -152,26 +181,22 @@ impl<'a> Release<'a> {
 
     /// The index for a preview that is published already. It lacks any of its own patches that were not made again.
     pub fn index_for(&self, preview: &Index) -> Index {
-        let with_key = |patch: &Patch| match patch.part.owner == self.index.full.owner {
-            true => {
-                self.index.patches.iter().find(|it| it.part.object == patch.part.object).cloned()
-            }
+        let with_key = |patch: &Patch| match patch.part.owner == self.draft.index.full.owner {
+            true => self
+                .draft
+                .index
+                .patches
+                .iter()
+                .find(|it| it.part.object == patch.part.object)
+                .cloned(),
             false => Some(patch.clone()),
         };
         let patches = preview.patches.iter().filter_map(with_key).collect();
-        Index { full: self.index.full.clone(), patches, ..preview.clone() }
+        Index { full: self.draft.index.full.clone(), patches, ..preview.clone() }
     }
 
     /// What to publish under the build's own name.
     pub fn index(&self) -> Index {
-        let mut index = self.index.clone();
-        for patch in &self.inherited {
-            if !index.patches.contains(patch) {
-                index.patches.push(patch.clone());
-            }
-        }
-        index.patches.truncate(Index::MAX_PATCHES);
-        index.earlier.truncate(Index::MAX_EARLIER);
-        index
+        self.draft.index()
     }
 }

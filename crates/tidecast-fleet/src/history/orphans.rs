@@ -74,7 +74,7 @@ impl Chain {
             let listed = state.catalogue.titles.get(&name).filter(|it| !it.withdrawn);
             let is_listed = listed.is_some_and(|it| it.layout.object() == title.layout.object());
             let was_withdrawn = title.withdrawn;
-            let again = state.list_again(name.clone(), title, stamp.seen.slot);
+            let again = state.list_again(name.clone(), title, stamp.seen.slot, None);
             let returns = matches!(again, Ok(Edit::Publish(_, it)) if !it.withdrawn);
             let is_kept = is_listed || was_withdrawn || returns;
             (!is_kept).then(|| name.owner().unwrap_or(name))

@@ -1,5 +1,6 @@
 //! What the leader takes of the changes that an edge brings back from entries that lost their slots.
 
+use tidecast_wire::catalogue::groups::GroupRange;
 use tidecast_wire::catalogue::{HELD, Title};
 use tidecast_wire::ids::Name;
 
@@ -84,12 +85,13 @@ impl State {
     }
 
     /// A publish, unless its title is up, or has been edited since `seen`. One that has been withdrawn, in its own history
-    /// or in this one, only binds its name.
+    /// or in this one, only binds its name. So does one for which `groups` have no place, since its build would be lost for good without it.
     pub(crate) fn list_again(
         &self,
         name: Name,
         title: Title,
         seen: u64,
+        groups: Option<GroupRange>,
     ) -> Result<Edit, Rejection> {
         let subject = Subject::Title(name.clone());
         let is_replaced = |build| self.guard.last(&Subject::Title(build)).grant > seen;
@@ -103,10 +105,20 @@ impl State {
         let title = Title { release_at: title.release_at.max(embargo.map(|it| it.1)), ..title };
         let was_missed =
             self.missed_withdrawals.get(&whole(&name)).is_some_and(|slot| *slot > seen);
-        let title = match title.withdrawn || was_missed {
-            true => Title { withdrawn: true, ..self.numbered(name.clone(), title)? },
-            false => self.listing(name.clone(), title)?,
-        };
+        let withdrawn = title.withdrawn || was_missed;
+        let mut title = self.numbered(name.clone(), title)?;
+        // A title that this history has listed keeps its groups.
+        if let Some(range) =
+            groups.filter(|_| self.catalogue.titles.get(&name).is_none_or(|it| it.is_reserved()))
+            && self.groups_taken(&title).is_some()
+        {
+            let others = self.catalogue.titles.values().map(|it| &**it);
+            let random =
+                u64::from_le_bytes(*title.layout.object().0.first_chunk().expect("it is longer"));
+            title.first_group =
+                range.place(title.plan.channels.len(), others, random).ok().or(title.first_group);
+        }
+        title.withdrawn = withdrawn || self.groups_taken(&title).is_some();
         let edit = Edit::Publish(name, title);
         self.check(&edit, &self.catalogue).map(|()| edit)
     }

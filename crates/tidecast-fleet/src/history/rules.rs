@@ -149,15 +149,21 @@ impl State {
         })
     }
 
-    pub(super) fn listing(&self, name: Name, title: Title) -> Result<Title, Rejection> {
+    fn listing(&self, name: Name, title: Title) -> Result<Title, Rejection> {
         let (titles, title) = (&self.catalogue.titles, self.numbered(name.clone(), title)?);
         if titles.get(&name).is_some_and(|old| !old.withdrawn) {
             return Ok(title);
         }
-        match titles.iter().find(|(_, it)| !it.withdrawn && it.shares_groups_with(&title)) {
-            Some((other, _)) => Err(Rejection::GroupsTaken(other.clone())),
+        match self.groups_taken(&title) {
+            Some(other) => Err(Rejection::GroupsTaken(other.clone())),
             None => Ok(title),
         }
+    }
+
+    /// A title that is up on any of this one's groups.
+    pub(super) fn groups_taken(&self, title: &Title) -> Option<&Name> {
+        let mut up = self.catalogue.titles.iter().filter(|(_, it)| !it.withdrawn);
+        up.find(|(_, it)| it.shares_groups_with(title)).map(|it| it.0)
     }
 
     /// A key that waits for the archive can't take this one's place yet.

@@ -33,6 +33,7 @@ mod view;
 use std::time::Duration;
 
 use tidecast_trust::ArchiveKey;
+use tidecast_wire::catalogue::groups::GroupRange;
 use tidecast_wire::ids::EdgeId;
 use tidecast_wire::time::Time;
 
@@ -79,6 +80,7 @@ impl Node {
         Self {
             id,
             configured: Vec::new(),
+            groups: None,
             saver: Saver::new(chain.head().slot, notes, has_lost_entries),
             chain,
             archive: ArchiveClient::default(),
@@ -104,6 +106,11 @@ impl Node {
     /// Gives it the edges that its config names, which a cold start consults too.
     pub fn among(self, edges: impl IntoIterator<Item = EdgeId>) -> Self {
         Self { configured: edges.into_iter().collect(), ..self }
+    }
+
+    /// Gives it the range in which to find another place for a title that returns.
+    pub(crate) fn placing_in(self, groups: GroupRange) -> Self {
+        Self { groups: Some(groups), ..self }
     }
 
     /// Takes an input, and does all that has become possible or due.

@@ -150,13 +150,13 @@ impl Node {
     ) -> Result<Vec<Verdict>, Rejection> {
         match request.edit {
             Edit::Withdraw(name) if let Some(title) = request.withdrawn => {
-                Ok(vec![Verdict::Reinstated(state.list_again(name, *title, seen)?)])
+                Ok(vec![Verdict::Reinstated(state.list_again(name, *title, seen, self.groups)?)])
             }
             edit if request.is_orphan => {
                 state.take_back(edit, seen, host.time_of_day().map(|it| it.as_secs()))
             }
             Edit::Publish(name, title) if request.is_lost_publish => {
-                Ok(vec![Verdict::Reinstated(state.list_again(name, title, seen)?)])
+                Ok(vec![Verdict::Reinstated(state.list_again(name, title, seen, self.groups)?)])
             }
             Edit::RemoveEdge(edge) if !self.can_spare(&state.members, edge, host.now()) => {
                 Err(Rejection::NeededForQuorum(edge))

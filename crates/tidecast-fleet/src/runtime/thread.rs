@@ -81,6 +81,7 @@ fn start(
     let parsed = copy.read()?.parse_within(&key, memory).ok_or_else(no_room)?;
     let node = Node::from_copy(config.id, parsed, (memory, copy.room()));
     let node = node.among(config.peers.iter().map(|peer| peer.id));
+    let node = node.placing_in(config.channels.group_range(config.console_address.ip()));
     if node.is_outgrown(tidecast_net::now()) {
         return Err(no_room());
     }

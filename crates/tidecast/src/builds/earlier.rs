@@ -91,9 +91,10 @@ impl<'a> Shelf<'a> {
             }
         };
         if bases.is_empty() {
+            let stem = stem(name);
             note!(
-                "No earlier build's name starts with {:?}, so there are no patches. --from names a build or a branch",
-                stem(name)
+                "No earlier build's name starts with {stem:?} and is known to be the same studio's, so there are \
+                 no patches. --from names a build or a branch"
             );
         }
         self.mark_current(bases.iter_mut().flat_map(|base| &mut base.known))?;

@@ -120,7 +120,7 @@ impl Publisher<'_> {
             None if choices.preload => Release::encrypted(self.name, &build, spool.path(), report)?,
             None => Release::new(self.name, &build, spool.path(), report)?,
         };
-        let (mut patches, mut rollbacks) = (Vec::new(), Vec::new());
+        let (mut patches, mut rollbacks, mut considered) = (Vec::new(), Vec::new(), Vec::new());
         for base in bases {
             let (from, known) = (base.to_string(), base.known.clone());
             let old = match shelf.open(base, report).with_context(|| format!("can't get {from}")) {
@@ -133,6 +133,11 @@ impl Publisher<'_> {
             };
             if !choices.from.is_empty() {
                 release.declare_version_of(old.id(), known.as_ref().map(|known| &known.index));
+            }
+            if matches!(own, Some(Own::OnlyHash)) {
+                release.consider(&old, known.as_ref().map(|known| &known.index))?;
+                considered.push((from, old.id()));
+                continue;
             }
             match known {
                 // Neither its name nor its bytes may get out with this build.
@@ -154,8 +159,6 @@ impl Publisher<'_> {
             Some(Own::Index(index)) => index,
             Some(Own::Preview(preview)) => release.index_for(&preview),
             Some(Own::OnlyHash) => {
-                // Version 0.5 declared no kin, and only the hash shows which version made it.
-                let undeclared = Index { kin: None, ..release.index() };
                 let has = |name: &Name, index: &Index| {
                     shelf
                         .committed(name)
@@ -165,7 +168,7 @@ impl Publisher<'_> {
                     has(self.name, index)
                         || self.name.preview().is_some_and(|it| has(&it, &index.preview()))
                 };
-                [undeclared, release.index()].into_iter().find(is_listed).with_context(|| {
+                release.find_index(is_listed).with_context(|| {
                     format!(
                         "{} was another build or had other patches, and a name never changes its bytes. \
                          If this is its folder, first publish again the builds that it was patched from",
@@ -175,6 +178,14 @@ impl Publisher<'_> {
             }
             None => release.index(),
         };
+        for (name, id) in considered {
+            let download = |from, to| {
+                let patch = index.patches.iter().find(|it| (it.from, it.to) == (from, to))?;
+                Some(Download { build: name.clone(), bytes: Some(patch.part.length) })
+            };
+            patches.extend(download(id, index.build));
+            rollbacks.extend(download(index.build, id));
+        }
         let preview = shelf.preview(self.name)?.unwrap_or_else(|| index.preview());
         let check = || self.check_unchanged(&build);
         check()?;

@@ -81,9 +81,9 @@ impl History {
         for (stamp, edit) in lost(&mut loser).0.orphans(self.0.head(), &others(&mut winner).0) {
             let (state, seen) = (winner.0.state(), stamp.seen.slot);
             let taken = match edit {
-                Edit::Publish(name, title) => {
-                    state.list_again(name, title, seen).map(|it| vec![Verdict::Reinstated(it)])
-                }
+                Edit::Publish(name, title) => state
+                    .list_again(name, title, seen, "232.7.0.0/27".parse().ok())
+                    .map(|it| vec![Verdict::Reinstated(it)]),
                 restriction => state.take_back(restriction, seen, Some(NOW)),
             };
             winner.store(taken.unwrap_or_default(), Appendix::default());
@@ -326,6 +326,28 @@ fn a_withdrawal_that_returns_calls_off_a_newer_move_to_its_build() {
         |it| it.set("live", "fix", SOON),
     );
     assert_eq!(live.as_deref(), Some("old bad"));
+}
+
+/// Lists a title of one channel, at one of the two places in the range.
+fn list_at<'a>(history: &'a mut History, title: &str, place: u8) -> &'a mut History {
+    let layout = Layout::new(ObjectId([1; 32]), 1000, 16).unwrap();
+    let plan = Plan { layers: vec![1; 8], channels: Vec::from_iter(Some(0..1)), dwell_ms: None };
+    let first_group = Some([232, 7, 0, 16 * place].into());
+    let listed = Title { first_group, ..Title::new(layout, plan, Secret::new([0; 32])) };
+    history.ask(Edit::Publish(name(title), listed), false)
+}
+
+#[test]
+fn a_title_whose_groups_are_taken_returns_on_others_or_else_withdrawn() {
+    let all: [(Changes, _); 2] = [
+        (|it| list_at(it, "first", 0), ([232, 7, 0, 16], false)),
+        (|it| list_at(list_at(it, "first", 0), "second", 1), ([232, 7, 0, 0], true)),
+    ];
+    for (others, (group, withdrawn)) in all {
+        let titles = History::new().merged(|it| list_at(it, "lost", 0), others).titles;
+        let lost = &titles[&name("lost")];
+        assert_eq!((lost.first_group, lost.withdrawn), (Some(group.into()), withdrawn));
+    }
 }
 
 /// A known issue.

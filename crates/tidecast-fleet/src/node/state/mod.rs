@@ -9,6 +9,7 @@ pub mod member;
 pub mod saver;
 pub mod served;
 
+use tidecast_wire::catalogue::groups::GroupRange;
 use tidecast_wire::ids::EdgeId;
 use tidecast_wire::time::Time;
 
@@ -31,6 +32,8 @@ pub struct Node {
     pub(super) id: EdgeId,
     /// The edges that its config names.
     pub(super) configured: Vec<EdgeId>,
+    /// Where its config puts new titles.
+    pub(super) groups: Option<GroupRange>,
     pub(super) chain: Chain,
     pub(super) saver: Saver,
     pub(super) archive: ArchiveClient,
