@@ -175,10 +175,11 @@ fn render(
     let changes = labelled("confirmed_changes", help, "history")?;
     // An edge that has only just started may not know yet how much is confirmed.
     let is_level = report.fleet.current && report.fleet.group <= Some(confirmed.head.slot);
-    if let Some(fleet) = report.fleet.fleet_id.as_ref().filter(|_| is_level) {
-        let ArchiveId { generation, random } = confirmed.archive();
-        // A seeding from the running group's own history starts no new group.
-        let history = format!("{fleet}-{generation}-{random}-{}", report.fleet.archive.generation);
+    let is_known = is_level && report.fleet.matches_archive;
+    if let Some(fleet) = report.fleet.fleet_id.as_ref().filter(|_| is_known) {
+        // Only a seeding changes this, and that settles which history stands.
+        let ArchiveId { generation, random } = report.fleet.archive;
+        let history = format!("{fleet}-{generation}-{random}");
         changes.with_label_values(&[&history]).set(confirmed.changes as i64);
     }
     let build = labelled("build_info", "Always 1. The label is this edge's version.", "version")?;

@@ -64,6 +64,9 @@ pub struct FleetStatus {
     pub unfinished_lists: Vec<RestOfList>,
     /// The latest archive that it has heard of.
     pub archive: ArchiveId,
+    /// Whether its history is known to be that archive's. A seeding may have put another there.
+    #[serde(skip)]
+    pub matches_archive: bool,
     /// Why it can't use the archive, while that lasts.
     pub archive_fault: Option<String>,
     /// Why it can't write its copy of the history, while that lasts. No ban rests on that copy meanwhile.

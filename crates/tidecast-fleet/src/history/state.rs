@@ -13,7 +13,7 @@ use tidecast_wire::network_map::NetworkMap;
 
 use super::edit::Edit;
 use super::embargoes::Embargoes;
-use super::entry::{Appendix, ArchiveId, Body, Place, Stamp, Start, Verdict, next_id};
+use super::entry::{Appendix, Body, Place, Stamp, Start, Verdict, next_id};
 use super::guard::Guard;
 use super::memory::SpareMemory;
 use super::roster::Members;
@@ -72,11 +72,6 @@ pub struct Former {
 }
 
 impl State {
-    /// The archive from which the last group started.
-    pub fn archive(&self) -> ArchiveId {
-        self.start.archive
-    }
-
     /// Whether it has the edit with this stamp.
     pub fn has_made(&self, stamp: Stamp) -> bool {
         matches!(self.decided.get(&stamp.id), Some((_, None)))

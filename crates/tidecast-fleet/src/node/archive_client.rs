@@ -115,8 +115,13 @@ impl Node {
             _ => {}
         }
         let (now, last) = (host.now(), self.archive.fault.take());
+        let compares =
+            matches!(purpose, Purpose::Read { .. } | Purpose::Verify | Purpose::Store(..));
         match reply.and_then(|found| self.act_on(purpose, found, host)) {
             Ok(()) => {
+                if compares && self.archive.suspect.is_none() {
+                    self.archive.matched = self.archive.named;
+                }
                 self.archive.answered_at = Some(now);
                 last.iter().for_each(|_| tracing::info!("the archive answers again"));
             }

@@ -163,6 +163,8 @@ impl Node {
             confirmed: self.confirmed().head.slot,
             vouches: self.saver.notes().vouches,
             archive: self.saver.notes().archive,
+            matches_archive: self.archive.matched.max(self.chain.archive())
+                == self.saver.notes().archive,
             archive_fault: self.archive.any_fault().map(ToString::to_string),
             log_fault: self.saver.fault(now),
             clock_fault: None,

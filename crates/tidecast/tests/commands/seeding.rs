@@ -94,6 +94,20 @@ fn the_folder_shows_and_mends_a_rollback_of_the_archive_together_with_every_edge
     assert_ne!(confirmed_changes(&work).0, history);
 }
 
+#[test]
+fn a_cold_start_after_a_seeding_keeps_the_series_that_would_show_a_loss() {
+    let (work, up) = Workdir::with_fleet();
+    let (first, _) = confirmed_changes(&work);
+    work.tool("mv", &["fleet.archive", "lost"]);
+    work.run("seed-archive --fleet fleet");
+    wait_for("the new series", || confirmed_changes(&work).0 != first);
+    let seeded = confirmed_changes(&work).0;
+    kill_edges(&up);
+    let _edges = [0, 1, 2].map(|edge| start_edge(&work, edge));
+    (0..3).for_each(|edge| work.wait_until_serving(edge));
+    assert_eq!(confirmed_changes(&work).0, seeded);
+}
+
 /// The series by which Prometheus sees a loss, and its value.
 fn confirmed_changes(work: &Workdir) -> (String, u64) {
     let read = |line: &str| {

@@ -27,6 +27,8 @@ pub struct ArchiveClient {
     /// The archive that the last request named, and when its answer came, if that was as expected.
     pub named: ArchiveId,
     pub answered_at: Option<Time>,
+    /// The last archive in which it has found its own chain.
+    pub matched: ArchiveId,
     pub retry_at: Time,
     /// Since when requests have failed, and why the last one did.
     pub fault: Option<(Time, ArchiveError)>,
