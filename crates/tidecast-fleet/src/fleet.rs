@@ -164,6 +164,11 @@ impl Fleet {
         self.node.view.borrow().confirmed.clone()
     }
 
+    /// Whether its copy of the history has this entry.
+    pub async fn has_entry(&self, place: Place) -> Result<bool, Error> {
+        self.node.inspect(move |node| node.chain().contains(place)).await
+    }
+
     /// The bytes of a build's index or preview, if the history keeps them.
     pub async fn index(&self, object: ObjectId) -> Result<Option<Bytes>, Error> {
         self.node.inspect(move |node| node.chain().index(object)).await

@@ -154,22 +154,28 @@ pub(super) async fn compare(
     wait: Duration,
     may_write: bool,
 ) -> Result<(), Error> {
-    let outcome = follow(fleet, wait, may_write).await;
+    if !fleet.has_archive_key() {
+        return Ok(());
+    }
+    let (path, key) = (fleet.path().to_owned(), fleet.archive_key()?);
+    let read = spawn_blocking(move || LocalCopy::chain_in(&path, &key)).await;
+    let chain = read.map_err(|cause| Error::Start(cause.into()))??;
+    let finding = Request::NoteLoss { lacked: chain.head() };
+    let outcome = follow(fleet, chain, wait, may_write).await;
     if may_write && matches!(outcome, Err(Error::LostHistory(_))) {
-        let tell = async |edge| ask_edge::<Done>(fleet, edge, &Request::NoteLoss {}).await;
+        let tell = async |edge| ask_edge::<Done>(fleet, edge, &finding).await;
         join_all(fleet.edges().iter().map(|edge| edge.id).map(tell).collect::<Vec<_>>()).await;
     }
     outcome
 }
 
 /// The copy is locked only while it is read or written, so a command that waits holds up no other.
-async fn follow(fleet: &FleetDir, wait: Duration, may_write: bool) -> Result<(), Error> {
-    if !fleet.has_archive_key() {
-        return Ok(());
-    }
-    let (path, key) = (fleet.path().to_owned(), fleet.archive_key()?);
-    let read = spawn_blocking(move || LocalCopy::chain_in(&path, &key)).await;
-    let mut chain = read.map_err(|cause| Error::Start(cause.into()))??;
+async fn follow(
+    fleet: &FleetDir,
+    mut chain: Chain,
+    wait: Duration,
+    may_write: bool,
+) -> Result<(), Error> {
     let late = |_| Error::NoQuorum { waited: wait, cause: "no edge answered for it".into() };
     let head = timeout(wait, ask_fleet(fleet, &Request::Head {})).await.map_err(late)?;
     let (known, Head { place, .. }) = (chain.head(), head?);

@@ -61,8 +61,8 @@ pub(super) enum Request {
     },
     /// [`Offered`]. These are the entries of the folder's copy that follow a place, for an edge that has no leader.
     Offer { after: Place, sealed: Vec<Bytes> },
-    /// [`Done`]. The caller has found that the fleet lacks changes which its folder has.
-    NoteLoss {},
+    /// [`Done`]. The caller has found that the fleet lacks this entry of its folder's copy.
+    NoteLoss { lacked: Place },
     /// [`Titles`].
     Titles {
         #[serde(default)]
@@ -187,7 +187,7 @@ impl Request {
                 | Self::OwnCopy { .. }
                 | Self::LeaveArchive { .. }
                 | Self::Offer { .. }
-                | Self::NoteLoss {}
+                | Self::NoteLoss { .. }
                 | Self::TimeOfDay {}
         )
     }
@@ -237,7 +237,7 @@ impl Request {
                 | Self::OwnCopy { .. }
                 | Self::LeaveArchive { .. }
                 | Self::Offer { .. }
-                | Self::NoteLoss {}
+                | Self::NoteLoss { .. }
         )
     }
 }

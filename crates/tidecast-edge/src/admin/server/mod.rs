@@ -216,8 +216,8 @@ impl Server {
                 let head = agreed(fleet.offer(after, sealed).boxed()).await;
                 reply(send, head.map(|head| Offered { head })).await
             }
-            Request::NoteLoss {} => {
-                self.note_loss().await;
+            Request::NoteLoss { lacked } => {
+                self.note_loss(lacked).await;
                 reply(send, Ok(Done {})).await
             }
             Request::TimeOfDay {} => {
