@@ -2,7 +2,7 @@
 
 **Found by** the tester of folders, gateways and the C library, on ext4 over a drive whose sectors fail.
 
-**How it showed.** An update moved the changed files away, and then failed in every run, with its journal left. That took an unreadable last sector, or any sector that a write did not mend. `get --in-place` could not mend a last sector either.
+**How it showed.** An update moved the changed files away, and then failed in every run, with its journal left. That took an unreadable last sector, or any sector that a write did not mend, in the old file or in the new one. `get --in-place` could not mend a last sector either.
 
 **Cause.** A long file was always mended where it was. Linux must read a sector of which it writes only a part, and a worn card may never give a sector back.
 
