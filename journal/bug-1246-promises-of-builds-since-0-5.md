@@ -5,7 +5,7 @@
 | The manual now says | What 0.5 did | Verdict |
 |---|---|---|
 | A rollback to a build that is withdrawn or put off waits for the archive. | Every rollback waited. In an outage, its branch still gave the later build in `rollback-to-a-put-off-build-stops-a-branch.py`, with and without the trigger. | Nothing is lost. It is the limit of a new promise ([bug 1000](bug-1000-one-rule-for-a-backlog.md)). |
-| `branch back` refuses a build that is put off. | It released the build before its time. | It is a fix, and `branch set` still goes there. |
+| `branch back` refuses a build that is put off. | It released the build before its time. | It is a fix ([bug 704](bug-704-a-move-lifts-an-embargo.md)), and `branch set` still goes there. |
 | A branch's token gets no build that the branch has left. | A running install went on to get a private beta. | It is a fix ([bug 942](bug-942-branch-token-outlasts-a-rollback.md)). |
 | No patch leads back to a preload. | That patch gave the preload away. | It is a fix ([bug 707](bug-707-plain-patch-to-a-preload.md)). |
 | A released preload that is put off can't be preloaded again. | Its downloads went on, with keys that were out. | It is a fix ([bug 709](bug-709-put-off-preload.md)). |
