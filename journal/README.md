@@ -718,18 +718,32 @@ Each entry says how a bug showed, what caused it, what was tried and what the fi
 | [1157](bug-1157-woken-edge-lacks-its-clones-grant.md) | An edge that woke served for a moment without its clone's grant |
 | [1158](bug-1158-key-kept-by-a-late-leaders-time.md) | An edge kept a key too long by the time of a leader whose clocks had stood still |
 | [1159](bug-1159-seeds-that-the-stricter-checker-fails.md) | Five more seeds that fail now that the checker excuses less |
+| [1200](bug-1200-old-keys-as-paused-edges-wake.md) | Edges that woke together sent under old keys before they had read the archive |
+| [1201](bug-1201-borne-out-by-a-late-count.md) | An edge that had just started bore out a leader whose clocks had stopped |
+| [1202](bug-1202-woken-leader-and-its-backlog.md) | A leader that woke served before it had confirmed what the archive held |
+| [1203](bug-1203-one-number-after-a-gap.md) | Clones that returned together used one epoch number with two secrets |
+| [1204](bug-1204-two-seeds-beyond-the-limits.md) | The fleet's simulation misjudged two of the manual's limits |
+| [1205](bug-1205-votes-that-returned-10-s-late.md) | A site's votes could return 10 s late |
 | [1220](bug-1220-waiting-changes-of-voters.md) | An edge dies while a change of voters waits |
 | [1222](bug-1222-offers-and-an-abandoned-archive.md) | What the last changes to offers and moves broke |
 | [1240](bug-1240-rollback-lapsed-with-its-voters.md) | Changes to a branch returned in part, or wrongly |
 | [1243](bug-1243-keys-in-lzma-and-wrapped-base64.md) | `publish` missed keys in LZMA, Deflate64, wrapped base64 and long Zstandard |
+| [1244](bug-1244-returning-title-had-no-groups.md) | A publish did not return if another title had drawn its groups |
+| [1245](bug-1245-lost-index-was-guessed-once.md) | A build that 0.5 had withdrawn could not come back, though its bases were up |
+| [1246](bug-1246-promises-of-builds-since-0-5.md) | The changelog left out three costs of the fixes to builds |
 | [1260](bug-1260-long-file-replaced-a-save-on-exfat.md) | On a disk with no hard links, a long file still replaced one that had just been made |
 | [1261](bug-1261-bad-sector-ruined-a-game.md) | One unreadable sector in a long file took the game away |
 | [1262](bug-1262-unreadable-record-stopped-updates.md) | An unreadable record stopped every update |
 | [1263](bug-1263-long-tmpdir-broke-a-tunnel.md) | A long TMPDIR broke the tunnel to an IPv6 address |
 | [1264](bug-1264-leads-and-debts-of-the-c-library.md) | One lead in the C library, and two tests that it lacked |
 | [1265](bug-1265-what-a-console-cannot-know-of-a-folder.md) | Three cases in which a console can't know what a folder is |
+| [1266](bug-1266-c-library-aborted-with-megabytes-left.md) | The C library aborted with megabytes left, or gave the wrong status |
+| [1267](bug-1267-words-after-a-version.md) | The words after a version were misread both ways |
 | [1280](bug-1280-watch-changed-the-edges.md) | `watch` changed a gauge on the edges |
+| [1281](bug-1281-alert-missed-a-loss-after-a-seeding.md) | After a seeding, Prometheus could not see a loss |
+| [1282](bug-1282-alert-outlasted-a-seeding-from-the-folder.md) | A `status` just after a seeding left the alert of lost changes on for a day |
 | [1300](bug-1300-restored-folder-forgot-a-studio.md) | A restored folder gave a new studio the names of one that it had forgotten |
 | [1301](bug-1301-build-listed-without-its-part.md) | `publish` exited 0 though the edges had lost a part of its build |
 | [1302](bug-1302-link-that-becomes-a-folder.md) | An update counted on files behind a link that it was about to remove |
 | [1303](bug-1303-unreadable-work-file.md) | An unreadable sector in `PATH.resume` stopped a download for good |
+| [1304](bug-1304-in-place-needed-its-growth-twice.md) | An update in place needed room for a file's growth twice on exFAT |

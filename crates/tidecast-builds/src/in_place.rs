@@ -82,6 +82,7 @@ impl InPlaceSink {
         sector: Option<(u64, Vec<u8>)>,
     ) -> io::Result<()> {
         let file = Arc::new(check_changeable(&self.path)?);
+        self.waiting.prepare_for(layout.length().saturating_sub(compared.length()))?;
         // A program that opens it now waits until it is whole.
         let _lease = match Lease::take(file.clone()) {
             Err(error) if error.kind() == ErrorKind::WouldBlock => {

@@ -3,7 +3,7 @@
 //! The file has a resume record's header with a magic of its own. Slots follow, each of which is an offset as
 //! 8 big-endian bytes and a block. It has no holes, so it is small on any file system. Nothing in it is trusted.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
@@ -89,7 +89,7 @@ impl WaitingBlocks {
         let start = self.slots.get(&offset).copied().unwrap_or(self.end + OFFSET_LEN);
         let mut found = vec![0; bytes.len()];
         if !self.file.file().read_block(start, &mut found) || found != bytes {
-            self.file.write(&[&offset.to_be_bytes(), bytes].concat(), start - OFFSET_LEN)?;
+            self.write_slot(start, offset, bytes)?;
         }
         self.end = self.end.max(start + layout.block_size() as u64);
         self.slots.insert(offset, start);
@@ -118,6 +118,37 @@ impl WaitingBlocks {
     /// Whether every block of this round is still what was proven.
     pub fn are_intact(&self) -> bool {
         self.proven.keys().all(|start| self.read(*start).is_ok())
+    }
+
+    /// Has [`Self::pop`] give the first block first, if the disk has no room for a file's `growth` beside the blocks.
+    /// A disk without holes takes all of that as soon as the last block is written.
+    pub fn prepare_for(&mut self, growth: u64) -> io::Result<()> {
+        if growth == 0 || self.file.free_bytes()? >= growth {
+            return Ok(());
+        }
+        let starts = Vec::from_iter(self.proven.keys().copied());
+        let offsets = BTreeSet::from_iter(self.proven.values().map(|(offset, ..)| *offset));
+        for (start, offset) in starts.into_iter().rev().zip(offsets) {
+            self.swap(start, self.slots[&offset])?;
+        }
+        Ok(())
+    }
+
+    fn swap(&mut self, one: u64, other: u64) -> io::Result<()> {
+        if one == other {
+            return Ok(());
+        }
+        let take = |start| Ok::<_, io::Error>((self.proven[&start], self.read(start)?));
+        for (start, (entry, bytes)) in [(one, take(other)?), (other, take(one)?)] {
+            self.write_slot(start, entry.0, &bytes)?;
+            self.slots.insert(entry.0, start);
+            self.proven.insert(start, entry);
+        }
+        Ok(())
+    }
+
+    fn write_slot(&self, start: u64, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.file.write(&[&offset.to_be_bytes(), bytes].concat(), start - OFFSET_LEN)
     }
 
     /// Takes out a block of this round, with its offset, and gives its room back.

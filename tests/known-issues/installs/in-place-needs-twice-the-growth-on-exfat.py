@@ -1,0 +1,29 @@
+#!/usr/bin/env python3
+"""On exFAT, `get --in-place` of a file that grows by 20 MiB downloads it all and then fails, with 30 MiB free.
+
+Expected: it needs "room only for the blocks that differ". With CONTROL=1, 45 MiB are free.
+It must pass.
+"""
+
+from pathlib import Path
+
+from exfat_lib import card, leave
+from folders_lib import CONTROL, MB, admin, bug, differences, fine, get, main, noise
+
+
+def body():
+    old = noise("old", 10 * MB)
+    new = old + noise("more", 20 * MB)
+    Path("source").write_bytes(new)
+    admin("publish", "source", "--name", "pack")
+    with card():
+        Path("card/pack").write_bytes(old)
+        leave((45 if CONTROL else 30) * MB)
+        for _ in range(2):
+            code, words = get("pack", "card/pack", "--unicast-only", "--in-place")
+            if code == 0 and not differences("card", {"pack": new}):
+                fine("it was updated")
+        bug(f"two tries failed: {words}")
+
+
+main(body)
