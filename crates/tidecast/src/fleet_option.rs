@@ -84,7 +84,7 @@ impl FleetOption {
     pub fn witness<T>(&self, client: &Client, outcome: Result<T>) -> Result<T> {
         match client.copy_history() {
             Ok(()) => self.save_edges(client),
-            Err(lost @ admin::Error::LostHistory(_)) => bail!("this change was made, but {lost}"),
+            Err(lost) if lost.is_loss() => bail!("this change was made, but {lost}"),
             Err(error) => {
                 note!("Warning: this folder's copy of the history lacks the change: {error}")
             }

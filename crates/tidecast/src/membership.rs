@@ -65,7 +65,9 @@ impl ContinueWithout {
         // It only reads the folder, which may be a snapshot.
         let client = Client::new(&self.fleet.client()?.informed_folder())?;
         client.continue_without(edges)?;
-        self.fleet.witness(&client, Ok(say!("The other edges go on as the fleet.")?))
+        say!("The other edges go on as the fleet.")?;
+        note!("Repeat any ban that exited 3 from another folder, since they may not have it.");
+        self.fleet.witness(&client, Ok(()))
     }
 }
 

@@ -112,7 +112,8 @@ impl Client {
         let current = reports.find(|it| it.fleet.current).map(|it| it.fleet.edge);
         Roster { is_current: false, ..status.roster.clone() }.apply_to(&mut fleet);
         // The folder lacks an earlier edge. Either it never heard of that, or the fleet has lost its removal.
-        if status.roster.apply_to(&mut fleet.clone()) && self.copy_history_within(EDGE_WAIT).is_ok()
+        if status.roster.apply_to(&mut fleet.clone())
+            && matches!(self.copy_history_within(EDGE_WAIT), Ok(()) | Err(Error::LostBans(..)))
         {
             status.roster.apply_to(&mut fleet);
         }

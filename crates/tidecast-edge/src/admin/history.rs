@@ -179,12 +179,12 @@ async fn follow(
     let late = |_| Error::NoQuorum { waited: wait, cause: "no edge answered for it".into() };
     let head = timeout(wait, ask_fleet(fleet, &Request::Head {})).await.map_err(late)?;
     let (known, Head { place, .. }) = (chain.head(), head?);
-    if place.slot <= known.slot {
-        return if place == known { Ok(()) } else { Err(Error::LostHistory(known.slot)) };
+    if place.slot <= known.slot && place != known {
+        return Err(Error::LostHistory(known.slot));
     }
     let can_keep = may_write && fleet.can_keep_history();
     // Each entry vouches for all before it.
-    let wanted = if can_keep { place.slot } else { known.slot + 1 };
+    let wanted = if can_keep { place.slot } else { place.slot.min(known.slot + 1) };
     let patience = Instant::now() + CONFIRMATION_LAG;
     while chain.head().slot < wanted {
         let request = Request::Confirmed { after: chain.head().slot };
@@ -197,19 +197,19 @@ async fn follow(
         }
         extend(&mut chain, sealed, known)?;
     }
-    if chain.head() == known {
+    if chain.head() == known && place != known {
         // An entry that waits for the archive shows as well what it follows.
         let OwnCopy { sealed, .. } =
             ask_fleet(fleet, &Request::OwnCopy { after: known.slot }).await?;
         extend(&mut chain.clone(), sealed, known)?;
-    } else if can_keep {
+    } else if can_keep && place != known {
         let mut copy = LocalCopy::open(fleet.path())?;
         let kept = copy.chain(&fleet.archive_key()?)?.head();
         if chain.contains(kept) {
             copy.save(&chain, kept.slot)?;
         }
     }
-    if can_keep { unconfirmed::keep(fleet, &chain, place).await } else { Ok(()) }
+    unconfirmed::compare(fleet, chain, place, can_keep).await
 }
 
 fn extend(chain: &mut Chain, sealed: Vec<Bytes>, known: Place) -> Result<(), Error> {

@@ -96,6 +96,12 @@ pub enum Error {
         "the fleet has lost changes: its history lacks entry {0} of this folder's copy. See `tidecast seed-archive --help`"
     )]
     LostHistory(u64),
+    /// The fleet lacks bans on these, which the folder has seen wait for the archive, and keeps in this file.
+    #[error(
+        "the fleet has lost changes that it had not confirmed, and that took access away. Repeat them for {0}, or delete {file} to give them up",
+        file = .1.display()
+    )]
+    LostBans(String, std::path::PathBuf),
     /// The fleet turned the command down.
     #[error("{0}")]
     Refused(String),
@@ -145,6 +151,11 @@ pub enum Error {
 }
 
 impl Error {
+    /// Whether the folder shows that the fleet has lost changes.
+    pub fn is_loss(&self) -> bool {
+        matches!(self, Self::LostHistory(_) | Self::LostBans(..))
+    }
+
     /// Whether the fleet has taken the change, and only its archive has not.
     pub fn is_unconfirmed(&self) -> bool {
         matches!(self, Self::InForce | Self::Waiting | Self::ShutsOutMajority)

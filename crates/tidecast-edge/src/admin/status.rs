@@ -97,7 +97,7 @@ pub struct EdgeStatus {
 impl Status {
     /// Adds what only the folder shows: how its history compares, and the old archives that lack a mark.
     pub fn add_findings(&mut self, comparison: Option<&Error>, unmarked: &[String]) {
-        self.has_lost_changes = matches!(comparison, Some(Error::LostHistory(_)));
+        self.has_lost_changes = comparison.is_some_and(Error::is_loss);
         self.ready &= comparison.is_none();
         let lead = if self.has_lost_changes { "" } else { "can't look for lost changes: " };
         self.warnings.extend(comparison.map(|error| format!("{lead}{error}")));

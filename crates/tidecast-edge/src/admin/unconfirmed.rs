@@ -2,7 +2,10 @@
 //!
 //! A ban among them may be on no edge that is left when the operator goes on without most voters. They are kept apart
 //! from the folder's copy, since they may yet lose their slots.
+//!
+//! If they do, and the fleet then lacks a ban among them, they stay as the witness of that until it is made again.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::io::ErrorKind;
 use std::path::PathBuf;
@@ -16,12 +19,59 @@ use super::Error;
 use super::link::{RETRY, ask_fleet};
 use super::protocol::{OwnCopy, Request};
 
-/// Keeps the fleet's entries from the end of the `confirmed` ones to its `head`.
-pub(super) async fn keep(fleet: &FleetDir, confirmed: &Chain, head: Place) -> Result<(), Error> {
-    if confirmed.contains(head) && !file(fleet).exists() {
+/// How many of the lost bans an error names.
+const MOST_NAMED: usize = 10;
+
+/// Fails if the fleet has lost a ban among the entries that were kept. If it `can_keep` them, it keeps the fleet's
+/// entries from the end of the `confirmed` ones to its `head`.
+pub(super) async fn compare(
+    fleet: &FleetDir,
+    confirmed: Chain,
+    head: Place,
+    can_keep: bool,
+) -> Result<(), Error> {
+    if (confirmed.contains(head) || !can_keep) && !file(fleet).exists() {
         return Ok(());
     }
-    let mut chain = with_kept(confirmed.clone(), read(fleet)?.unwrap_or_default());
+    let fetched = fetch(fleet, &confirmed, head).await?;
+    // Another command may have got further meanwhile.
+    let copy = can_keep.then(|| LocalCopy::open(fleet.path())).transpose()?;
+    let confirmed = match &copy {
+        Some(copy) => copy.chain(&fleet.archive_key()?)?,
+        None => confirmed,
+    };
+    let mut latest = if fetched.contains(confirmed.head()) { fetched } else { confirmed.clone() };
+    let (old, mut new, mut lost) = (read(fleet)?, String::new(), BTreeSet::new());
+    for line in old.iter().flat_map(|lines| lines.lines()) {
+        match with_line(&latest, line) {
+            Some(kept) if kept.contains(latest.head()) => latest = kept,
+            Some(kept) => {
+                let bans = kept.bans_lost_to(&latest);
+                new.extend((!bans.is_empty()).then(|| format!("{line}\n")));
+                lost.extend(bans);
+            }
+            None => {}
+        }
+    }
+    let slot = confirmed.head().slot;
+    let waiting = Vec::from_iter(latest.after(slot).map(hex::encode));
+    new.extend((!waiting.is_empty()).then(|| format!("{slot} {}\n", waiting.join(" "))));
+    if can_keep && new.is_empty() && old.is_some() {
+        // If it stays, it only adds nothing.
+        fs::remove_file(file(fleet)).ok();
+    } else if can_keep && !new.is_empty() && old.as_ref() != Some(&new) {
+        write_private(&file(fleet), &format!("{}\n{new}", blake3::hash(new.as_bytes())))?;
+    }
+    let mut named = Vec::from_iter(lost.iter().take(MOST_NAMED).cloned());
+    named
+        .extend((lost.len() > MOST_NAMED).then(|| format!("and {} more", lost.len() - MOST_NAMED)));
+    lost.is_empty().then_some(()).ok_or_else(|| Error::LostBans(named.join(", "), file(fleet)))
+}
+
+/// The fleet's history up to its `head`, or as far as its edges give that.
+async fn fetch(fleet: &FleetDir, confirmed: &Chain, head: Place) -> Result<Chain, Error> {
+    let kept = read(fleet)?.and_then(|lines| with_waiting(confirmed, &lines));
+    let mut chain = kept.unwrap_or_else(|| confirmed.clone());
     let mut patience = Instant::now() + CURRENT_FOR;
     while !chain.contains(head) && Instant::now() < patience {
         let (after, before) = (chain.head().slot.min(head.slot - 1), chain.head());
@@ -37,21 +87,7 @@ pub(super) async fn keep(fleet: &FleetDir, confirmed: &Chain, head: Place) -> Re
             chain = confirmed.clone();
         }
     }
-    // Another command may have got further meanwhile.
-    let copy = LocalCopy::open(fleet.path())?;
-    let confirmed = copy.chain(&fleet.archive_key()?)?;
-    let lines = read(fleet)?;
-    let (is_whole, kept) =
-        (lines.is_some(), with_kept(confirmed.clone(), lines.unwrap_or_default()));
-    if chain.contains(confirmed.head()) && !kept.contains(chain.head()) {
-        let lines = chain.after(confirmed.head().slot).map(|sealed| hex::encode(sealed) + "\n");
-        let lines = String::from_iter(lines);
-        write_private(&file(fleet), &format!("{}\n{lines}", blake3::hash(lines.as_bytes())))?;
-    } else if is_whole && kept.head() == confirmed.head() {
-        // If it stays, it only adds nothing.
-        fs::remove_file(file(fleet)).ok();
-    }
-    Ok(())
+    Ok(chain)
 }
 
 /// The folder's copy with the entries that follow it, if any do.
@@ -60,22 +96,25 @@ pub(super) fn chain(fleet: &FleetDir) -> Result<Option<Chain>, Error> {
         return Ok(None);
     }
     let confirmed = LocalCopy::chain_in(fleet.path(), &fleet.archive_key()?)?;
-    let head = confirmed.head();
     let lines = read(fleet)?.ok_or_else(|| {
         Error::Refused(format!(
             "{} is damaged, so its bans can't be handed on. Move it aside, run this again, and then repeat each ban that was not confirmed",
             file(fleet).display()
         ))
     })?;
-    Ok(Some(with_kept(confirmed, lines)).filter(|chain| chain.head() != head))
+    Ok(with_waiting(&confirmed, &lines))
 }
 
-/// An entry opens only in its own slot, so those that are confirmed by now are skipped.
-fn with_kept(mut chain: Chain, lines: String) -> Chain {
-    for sealed in lines.lines().filter_map(|line| hex::decode(line).ok()) {
-        chain.push(sealed.into()).ok();
-    }
-    chain
+/// Only the last line can have entries that still wait.
+fn with_waiting(confirmed: &Chain, lines: &str) -> Option<Chain> {
+    with_line(confirmed, lines.lines().last()?).filter(|kept| kept.contains(confirmed.head()))
+}
+
+/// The history that ends with a line's entries, unless the chain has them all.
+fn with_line(chain: &Chain, line: &str) -> Option<Chain> {
+    let (after, entries) = line.split_once(' ')?;
+    let entries = entries.split(' ').map_while(|entry| hex::decode(entry).ok());
+    chain.with_other_entries(after.parse().ok()?, entries.map(Into::into))
 }
 
 /// The lines of entries, unless they are damaged.
@@ -93,7 +132,7 @@ fn read(fleet: &FleetDir) -> Result<Option<String>, Error> {
     Ok(text.split_once('\n').filter(is_whole).map(|(_, lines)| lines.into()))
 }
 
-/// Its first line is the hash of the others, each of which has a sealed entry in hex.
+/// Its first line is the hash of the others, each of which has a slot, and the sealed entries after it in hex.
 fn file(fleet: &FleetDir) -> PathBuf {
     fleet.path().join("history-unconfirmed")
 }

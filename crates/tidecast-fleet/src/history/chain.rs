@@ -134,6 +134,20 @@ impl Chain {
         places.find(|place| other.contains(*place)).unwrap_or_default()
     }
 
+    /// The history that has these entries after a slot of this one, unless they are all this one's, or don't fit there.
+    pub fn with_other_entries(
+        &self,
+        slot: u64,
+        entries: impl Iterator<Item = Bytes>,
+    ) -> Option<Self> {
+        let mut other =
+            (slot + 1..).zip(entries).skip_while(|(slot, it)| self.contains(Place::of(*slot, it)));
+        let (slot, first) = other.next()?;
+        let mut chain = self.prefix(self.place(slot - 1)?.slot);
+        chain.push(first).ok()?;
+        other.try_for_each(|(_, entry)| chain.push(entry)).ok().map(|()| chain)
+    }
+
     /// Adds the next entry. Nothing changes if that fails.
     pub fn push(&mut self, sealed: Bytes) -> Result<(), BadEntry> {
         self.check_room(&sealed).map_err(|flaw| BadEntry { slot: self.head().slot + 1, flaw })?;

@@ -10,6 +10,7 @@ pub mod entry;
 #[cfg(test)]
 mod fixture;
 mod guard;
+mod lapses;
 pub mod lists;
 mod lost_moves;
 pub mod memory;

@@ -1,6 +1,6 @@
 use tidecast_trust::ArchiveKey;
 use tidecast_wire::catalogue::{Branch, Catalogue, Move, Plan};
-use tidecast_wire::ids::ObjectId;
+use tidecast_wire::ids::{ConsoleId, ObjectId};
 use tidecast_wire::layout::Layout;
 use tidecast_wire::secret::Secret;
 
@@ -88,6 +88,7 @@ impl History {
             };
             winner.store(taken.unwrap_or_default(), Appendix::default());
         }
+        assert_eq!(loser.0.bans_lost_to(&winner.0), [].into());
         winner.0.state().catalogue.as_ref().clone()
     }
 
@@ -254,6 +255,37 @@ fn a_rollback_or_a_removal_returns_but_no_move_forward() {
     ];
     for (nth, (lost, expected)) in cases.into_iter().enumerate() {
         assert_eq!(launched().live_after(lost, |it| it).as_deref(), expected, "{nth}");
+    }
+}
+
+#[test]
+fn a_lost_ban_is_named_until_it_has_returned_or_is_undone() {
+    fn thief() -> Vec<ConsoleId> {
+        vec!["thief".parse().unwrap()]
+    }
+    let withdraw: Changes = |it| it.ask(Edit::Withdraw(name("old")), false);
+    let put_off: Changes = |it| it.ask(Edit::Reschedule(name("old"), LATER), false);
+    let revoke: Changes = |it| it.ask(Edit::Revoke(thief()), false);
+    let cases: [(Changes, Changes, _); 12] = [
+        (withdraw, |it| it, "the title old"),
+        (withdraw, put_off, "the title old"),
+        (withdraw, |it| it.publish("old", false), ""),
+        (put_off, |it| it, "the title old"),
+        (revoke, |it| it, "the console thief"),
+        (revoke, revoke, ""),
+        (revoke, |it| it.ask(Edit::Unrevoke(thief()), false), ""),
+        (|it| it.set("live", "old", 0), |it| it, "the branch live"),
+        (|it| it.remove("live"), |it| it, "the branch live"),
+        (|it| it.remove("live"), |it| it.set("live", "fix", 0), ""),
+        (|it| it.set("live", "fix", 0), |it| it, ""),
+        (|it| it.publish("new", true).set("live", "new", SOON), |it| it, ""),
+    ];
+    for (nth, (lost, others, named)) in cases.into_iter().enumerate() {
+        let (mut loser, mut winner) = (launched(), launched());
+        winner.0.push(winner.0.seal_next(Body::Start(Default::default()), [0; 12])).unwrap();
+        let bans = lost(&mut loser).0.bans_lost_to(&others(&mut winner).0);
+        assert_eq!(String::from_iter(bans), named, "{nth}");
+        launched().merged(lost, others);
     }
 }
 
