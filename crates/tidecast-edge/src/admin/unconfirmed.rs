@@ -11,7 +11,7 @@ use std::io::ErrorKind;
 use std::path::PathBuf;
 
 use tidecast_fleet::node::CURRENT_FOR;
-use tidecast_fleet::{Chain, LocalCopy, Place};
+use tidecast_fleet::{COPY_FILE, Chain, LocalCopy, Place};
 use tidecast_trust::{FleetDir, write_private};
 use tokio::time::{Instant, sleep};
 
@@ -96,13 +96,18 @@ pub(super) fn chain(fleet: &FleetDir) -> Result<Option<Chain>, Error> {
         return Ok(None);
     }
     let confirmed = LocalCopy::chain_in(fleet.path(), &fleet.archive_key()?)?;
-    let lines = read(fleet)?.ok_or_else(|| {
-        Error::Refused(format!(
-            "{} is damaged, so its bans can't be handed on. Move it aside, run this again, and then repeat each ban that was not confirmed",
-            file(fleet).display()
-        ))
-    })?;
-    Ok(with_waiting(&confirmed, &lines))
+    let (path, copy) = (file(fleet), fleet.path().join(COPY_FILE));
+    let damaged = match read(fleet)? {
+        Some(lines) if lines.lines().filter_map(split).all(|it| it.0 <= confirmed.head().slot) => {
+            return Ok(with_waiting(&confirmed, &lines));
+        }
+        Some(_) => copy.display(),
+        None => path.display(),
+    };
+    Err(Error::Refused(format!(
+        "{damaged} is damaged, so the bans that wait can't be handed on. Move {} aside, run this again, and then repeat each ban that was not confirmed",
+        path.display()
+    )))
 }
 
 /// Only the last line can have entries that still wait.
@@ -112,9 +117,13 @@ fn with_waiting(confirmed: &Chain, lines: &str) -> Option<Chain> {
 
 /// The history that ends with a line's entries, unless the chain has them all.
 fn with_line(chain: &Chain, line: &str) -> Option<Chain> {
-    let (after, entries) = line.split_once(' ')?;
+    let (after, entries) = split(line)?;
     let entries = entries.split(' ').map_while(|entry| hex::decode(entry).ok());
-    chain.with_other_entries(after.parse().ok()?, entries.map(Into::into))
+    chain.with_other_entries(after, entries.map(Into::into))
+}
+
+fn split(line: &str) -> Option<(u64, &str)> {
+    line.split_once(' ').and_then(|(after, entries)| Some((after.parse().ok()?, entries)))
 }
 
 /// The lines of entries, unless they are damaged.

@@ -335,6 +335,20 @@ fn an_offer_keeps_no_timed_publish_from_returning_and_keeps_its_postponement() {
 }
 
 #[test]
+fn an_edge_that_missed_a_move_and_rejoins_at_once_follows_the_mark() {
+    for seed in 0..10 {
+        let mut fleet = fleet_of(seed, (0..3).map(edge));
+        let [leader, other, absent] = fleet.roles();
+        fleet.pause(absent);
+        assert!(fleet.move_archive(&[leader, other]));
+        fleet.resume(absent);
+        fleet.run_for(s(5.0));
+        fleet.stop(other);
+        fleet.confirm(revoke("thief"));
+    }
+}
+
+#[test]
 fn an_edge_that_missed_a_move_back_home_asks_the_abandoned_place_no_more() {
     let mut fleet = fleet(3);
     let home = fleet.store.clone();

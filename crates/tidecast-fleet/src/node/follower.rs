@@ -14,6 +14,7 @@ use super::state::member::{Following, Member};
 
 impl Node {
     pub(super) fn hear_append(&mut self, from: EdgeId, append: Append, host: &mut dyn Host) {
+        self.saver.hear_of(append.archive);
         self.raise_term(append.term);
         let Some(member) = &mut self.member else { return };
         if append.term < member.term {

@@ -264,6 +264,7 @@ impl Node {
                 proposal: offers.then(|| accepted.clone()),
                 committed: (holds.applied < applied.version.index).then(|| applied.clone()),
                 progress: member.progress,
+                archive: self.saver.notes().archive,
             };
             host.send(edge, Message::Group(member.group, GroupMessage::Append(append)));
         }

@@ -70,6 +70,9 @@ pub struct Append {
     pub proposal: Option<Proposal>,
     pub committed: Option<Arc<Agreed>>,
     pub progress: Progress,
+    /// The latest that it has heard of. A follower that missed a move has no other word of it.
+    #[serde(default)]
+    pub archive: ArchiveId,
 }
 
 /// What only the leader can tell.
