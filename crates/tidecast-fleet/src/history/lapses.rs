@@ -17,7 +17,7 @@ impl Chain {
         let (fork, state, mut lost) = (self.fork_with(winner), winner.state(), BTreeSet::new());
         for (_, edit) in self.orphans(fork, winner) {
             if let Edit::RevokeCertificates(lists) = &edit {
-                let mut serials = Revocations::serials_in(lists).into_iter();
+                let mut serials = Revocations::serials_in(lists);
                 let lacks = serials.any(|it| !state.catalogue.revoked_serials.contains(&it));
                 lost.extend(lacks.then(|| "the certificates that were revoked".to_owned()));
             }
