@@ -173,8 +173,11 @@ impl State {
             Edit::Withdraw(name) => {
                 is_undone = catalogue.titles.get(name).is_some_and(|title| !title.withdrawn);
             }
+            // A key is narrowed by removing it and adding it again, and the addition does not return.
             Edit::RemoveTokenKey(key) => {
-                is_undone = catalogue.token_keys.as_ref().is_some_and(|it| it.contains_key(key));
+                let [own, theirs] =
+                    [self, winner.0].map(|it| it.catalogue.token_keys.as_ref()?.get(key));
+                is_undone = own.is_some() && (theirs.is_none() || theirs == own);
             }
             Edit::Revoke(consoles) => consoles.retain(|it| catalogue.revoked.contains(it)),
             Edit::Reschedule(name, at) => cap(name, at),

@@ -3,6 +3,7 @@ use tidecast_wire::catalogue::{Branch, Catalogue, Move, Plan};
 use tidecast_wire::ids::{ConsoleId, ObjectId};
 use tidecast_wire::layout::Layout;
 use tidecast_wire::secret::Secret;
+use tidecast_wire::token::{PublicKey, TokenKey};
 
 use super::*;
 use crate::history::chain::Chain;
@@ -229,6 +230,21 @@ fn a_lost_map_yields_to_another_though_the_order_of_their_histories_is_in_doubt(
     };
     let merged = history.merged(lost, |it| it.ask(map(&[None; 2]), false));
     assert_eq!(relays_prefixes(&merged), [None; 2]);
+}
+
+#[test]
+fn a_token_keys_removal_returns_unless_the_key_came_back_with_the_same_settings() {
+    fn key(byte: u8, prefix: Option<&str>) -> TokenKey {
+        TokenKey { title_prefix: prefix.map(name), ..PublicKey::EdDSA(vec![byte; 32]).into() }
+    }
+    fn replace(history: &mut History, key: TokenKey) -> &mut History {
+        history.ask(Edit::RemoveTokenKey(key.id()), false).ask(Edit::AddTokenKeys(vec![key]), false)
+    }
+    let mut history = History::new();
+    history.ask(Edit::AddTokenKeys(vec![key(1, None), key(2, None)]), false);
+    let trusted = |lost: Changes| history.clone().merged(lost, |it| it).token_keys.unwrap().len();
+    assert_eq!(trusted(|it| replace(it, key(1, None))), 2);
+    assert_eq!(trusted(|it| replace(it, key(1, Some("demo")))), 1);
 }
 
 type Changes = fn(&mut History) -> &mut History;
