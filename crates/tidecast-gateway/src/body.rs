@@ -181,7 +181,7 @@ impl Writer {
             asked + if object.is_large_and_starting() { Duration::ZERO } else { CHANNELS_FIRST };
         let (pace, rest, last_sent) = (Pace::new(now), ranges.into(), asked);
         let writer = Self {
-            reading: Reading::new(gateway.names.clone(), client.clone(), object.layout.length()),
+            reading: Reading::new(gateway.names.clone(), client.clone(), object.layout),
             gateway,
             credentials,
             layout: object.layout,

@@ -63,11 +63,6 @@ pub(crate) fn select(
     }
 }
 
-/// Where its first range starts, before the title's length is known.
-pub(crate) fn first_offset(headers: &HeaderMap) -> Option<u64> {
-    Some(range(specs(headers)?.next()?, u64::MAX)?.start)
-}
-
 fn specs(headers: &HeaderMap) -> Option<impl Iterator<Item = &str>> {
     let (unit, set) = headers.get(RANGE)?.to_str().ok()?.split_once('=')?;
     let specs = set.split(',').map(str::trim).filter(|spec| !spec.is_empty());

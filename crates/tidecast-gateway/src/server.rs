@@ -185,15 +185,17 @@ impl Gateway {
         let credentials = self.token_source.credentials(&self.names, &name, &head.headers).await;
         let credentials = Arc::new(credentials);
         let client = (ends.client.ip(), head.headers.get(hyper::header::USER_AGENT).cloned());
-        if head.method == Method::GET
-            && let Some(offset) = selection::first_offset(&head.headers)
-        {
-            let now = tidecast_net::now();
-            self.names.change_tokens(|all| {
-                let accesses = credentials.accesses.iter().cloned();
-                Vec::from_iter(accesses.filter(|it| all.of(now, it).resume(now, &client, offset)))
-            });
-        }
+        let select = |layout: &Layout| {
+            selection::select(&head.method, &head.headers, &response::etag(layout), layout.length())
+        };
+        let first_offset = |layout: &Layout| match select(layout) {
+            Ok(Selection::Ranges(ranges)) => Some(ranges[0].start),
+            _ => None,
+        };
+        self.names.change_tokens(|all| {
+            let (now, accesses) = (tidecast_net::now(), credentials.accesses.iter().cloned());
+            Vec::from_iter(accesses.filter(|it| all.of(now, it).resume(now, &client, first_offset)))
+        });
         let layout = self.names.resolve(&credentials).await?;
         let deadline = asked + FIRST_BYTE;
         let request = (credentials.clone(), ends, client, asked);
@@ -205,8 +207,7 @@ impl Gateway {
                 return Err(Problem::Build);
             }
         }
-        let etag = response::etag(&layout);
-        let selection = selection::select(&head.method, &head.headers, &etag, layout.length())?;
+        let selection = select(&layout)?;
         let (mut response, pieces) = response::selected(&layout, &selection);
         let of_object = |piece: &Piece| match piece {
             Piece::Object(range) if !range.is_empty() => Some(range.clone()),

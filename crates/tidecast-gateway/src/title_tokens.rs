@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidecast_console::{Name, Tokens};
+use tidecast_console::{Layout, Name, Tokens};
 use tidecast_wire::message::MAX_TOKEN_LEN;
 use tidecast_wire::time::Time;
 use tidecast_wire::token::token_mark;
@@ -45,6 +45,8 @@ pub(crate) struct Held {
     bearer: Option<Bearer>,
     unjudged: Option<String>,
     readers: Readers,
+    /// That of the title which they have read.
+    layout: Option<Layout>,
 }
 
 impl TitleTokens {
@@ -198,6 +200,7 @@ impl Held {
             bearer,
             unjudged,
             readers,
+            layout: None,
         }
     }
 
@@ -211,9 +214,15 @@ impl Held {
         may
     }
 
-    /// A client asks for the bytes from `offset`. Returns whether that has brought its grace back.
-    pub fn resume(&mut self, now: Time, client: &ClientName, offset: u64) -> bool {
-        let is_back = self.readers.resume(now, client, offset);
+    /// A client asks for a part of the title, if `first_offset` finds one. Returns whether that has brought its grace back.
+    pub fn resume(
+        &mut self,
+        now: Time,
+        client: &ClientName,
+        first_offset: impl Fn(&Layout) -> Option<u64>,
+    ) -> bool {
+        let offset = self.layout.as_ref().and_then(first_offset);
+        let is_back = offset.is_some_and(|offset| self.readers.resume(now, client, offset));
         self.review_grace(now);
         is_back
     }
@@ -223,9 +232,10 @@ impl Held {
         now: Time,
         client: &ClientName,
         sent: Vec<Range<u64>>,
-        length: u64,
+        layout: Layout,
     ) {
-        self.readers.end(now, client, sent, length);
+        self.layout = Some(layout);
+        self.readers.end(now, client, sent, layout.length());
         self.review_grace(now);
     }
 

@@ -3,6 +3,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
+use tidecast_console::Layout;
 use tidecast_net::now;
 
 use crate::access::Access;
@@ -13,14 +14,14 @@ use crate::names::Names;
 pub(super) struct Reading {
     names: Arc<Names>,
     client: ClientName,
-    title_length: u64,
+    layout: Layout,
     accesses: Vec<Access>,
     sent: Vec<Range<u64>>,
 }
 
 impl Reading {
-    pub fn new(names: Arc<Names>, client: ClientName, title_length: u64) -> Self {
-        Self { names, client, title_length, accesses: Vec::new(), sent: Vec::new() }
+    pub fn new(names: Arc<Names>, client: ClientName, layout: Layout) -> Self {
+        Self { names, client, layout, accesses: Vec::new(), sent: Vec::new() }
     }
 
     pub fn note_access(&mut self, access: &Access) {
@@ -43,12 +44,7 @@ impl Drop for Reading {
     fn drop(&mut self) {
         for access in &self.accesses {
             let mut all = lock(&self.names.fleet.tokens);
-            all.of(now(), access).end_response(
-                now(),
-                &self.client,
-                self.sent.clone(),
-                self.title_length,
-            );
+            all.of(now(), access).end_response(now(), &self.client, self.sent.clone(), self.layout);
         }
     }
 }

@@ -144,6 +144,10 @@ fn a_client_that_pauses_keeps_its_grace_though_its_twin_has_finished() {
     assert_eq!([get("0-999"), get("0-")], [206, 206]);
     wait_for("the expiry", || gateway.request("game", &["--head", "-H", &short]).status == 403);
     assert_eq!(gateway.request("game", &["--head", "-r", "1-1", "-H", &short]).status, 403);
+    for condition in ["If-None-Match: *", "If-Match: \"other\"", "If-Range: \"other\""] {
+        let status = gateway.request("game", &["-r", "1-1", "-H", condition, "-H", &short]).status;
+        assert_eq!(status, 403, "{condition}");
+    }
     assert_eq!([get("0-"), get("1000-")], [403, 206]);
 }
 
