@@ -8,6 +8,6 @@
 | 1133 | The alert of lost changes outlasted `seed-archive --from EDGE`. | It went by the archive of the last cold start, and that seeding makes none. | It goes by the latest archive that the edge has heard of too. |
 | 1134 | `status --wait` counted on an edge whose removal waited for the archive. | It looked only at the present voters. | It also looks at those that will be left. |
 
-**Cost.** An edge that is cut off, and is then killed and started again, can have saved completions that their consoles have since reported elsewhere. Those count twice. That was reasoned, and not tried.
+**Cost.** An edge that is cut off, and is then killed and started again, can have saved completions that their consoles have since reported elsewhere. Those count twice. That is [bug 1285](bug-1285-two-miscounts-that-stay.md).
 
 **Tests.** The tester's three scripts, in `tests/known-issues/history/`: `removed-edge-says-counted-with-no-witness.py`, `alert-of-lost-changes-outlasts-the-seeding.py` and `spare-edge-is-one-that-is-being-removed.py`. The tester saw each fail without its fix.

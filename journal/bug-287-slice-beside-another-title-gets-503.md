@@ -50,4 +50,5 @@ Each test on this page fails with its fix taken out, which for the first two was
 ## The silence after a slice's head
 
 This is still open, and we know of no fix. Only proven bytes may be sent, a block is the least that can be proven, and a body with a `Content-Length` has no filler. So while the first block is late, the gateway can only wait or end the response.
-Ending it cuts a cache's client off, which was this bug, while nginx waits 60 s for a silent body. `a_slice_whose_first_block_is_very_late_is_still_silent_after_its_head` shows it.
+Ending it cuts a cache's client off, which was this bug, while nginx waits 60 s for a silent body. Holding the head back only moves the silence before it. Fetching less than a block would need proofs below a block, and so another format, and some line would be too slow for those too.
+`a_slice_whose_first_block_is_very_late_is_not_silent_after_its_head` is expected to fail.

@@ -2,7 +2,7 @@
 
 | What | Outcome |
 |---|---|
-| A repeater whose interface returns under the same index may stay deaf | It did not reproduce in one run with six homes. The one that was watched left the repeater and came back. A larger crowd may hold a dead membership open, and was not tried |
+| A repeater whose interface returns under the same index may stay deaf | It did not reproduce with six homes, or in four runs with 24 whose repeater's interface was gone for 0.15 s. In the three of those that measured it, no home went over 2.4 s without a packet |
 | A slice is silent after its 206 on a very slow line | It stays open, and no fix was built. A block is the least that can be proven, so no byte can go sooner without another format. A 503 or a cut would fail a cache's client, whose download now finishes |
 | The grace does not cover a restart or a build's next part | That stays, since an expired token starts nothing. The download waits for a token |
 | `first-relay-silences-slow-home.py` had lost its queue of 1 s | It now plays both queues, and passed 5 runs of 5. The longest silence was 8.9 s |
@@ -28,11 +28,22 @@
 | A store with no free inodes gives 500 | Reproduced, as [bug 875](bug-875-bad-disk-stops-a-gateway.md) |
 | Copies of old packets hold a download still | Reproduced, as [bug 878](bug-878-copies-hold-a-download-still.md) |
 | A returned edge sends a lost title's channels | Reproduced, as part of [bug 600](bug-600-lost-title-served-for-the-next.md) |
+| Relays report their titles by number | Mended as [bug 1060](bug-1060-numbers-taken-for-titles.md) |
 | A refused renewal gives a patch up | Reproduced, as part of [bug 670](bug-670-each-part-started-with-one-token.md) |
-| Lockout at relays and caches, and relays' tickets, were only read | The audit's `relay-drill` goes on showing tickets to a real relay after each kind of ban, in CI. It plays the cache itself, so no ban is run through nginx there |
+| Lockout at relays and caches, and relays' tickets, were only read | The audit's `relay-drill` goes on showing tickets to a real relay after each kind of ban, in CI. It plays the cache itself. With real nginx, a tester's script that went on showing a revoked console's ticket got its last chunk after 17.1 s, and 17.3 s from the origin |
 | Preloads at relays were only read | `a_relay_holds_all_of_a_preload_but_its_keys` runs one on real processes |
 | Key passes were only read, and no title was put off during an election | `ban-stops-a-console-that-has-only-a-key-pass.py` tries six kinds of ban in CI. It also passed once with `FAULT=election` |
 | IPv6 tunnels were not tried | `ban-stops-a-console-behind-a-repeater.py` tries the same bans in CI. It also passed once with `FAMILY=6` |
 | Zero checksums and a real NAT were not tried | The first is [bug 880](bug-880-ipv6-data-with-no-checksum.md). The tests of repeaters put their homes behind the kernel's NAT |
-| Key slots were only read | `a_revoked_member_that_the_sweep_passes_over_gets_no_key_in_its_slot_and_is_soon_told` covers a ban, on a simulated clock. It was not tried on real processes |
+| Key slots were only read | `a_revoked_member_that_the_sweep_passes_over_gets_no_key_in_its_slot_and_is_soon_told` covers a ban, on a simulated clock. A lab run with 2,600 consoles on one real edge, which is enough for slots, revoked 130, with a longest lockout of 18.8 s. All but four were summary consoles |
 | Publishers' passes were only read | A revoked studio went on downloading, as [bug 835](bug-835-revoked-studio-downloads.md) |
+
+## A 503 in the case of a rotten block
+
+The tester's script of [bug 875](bug-875-bad-disk-stops-a-gateway.md), which damages one block under five clients, once failed with a 503 after 9 s. **Its network was at fault.**
+Its bridge does not snoop, so the home's line of 50 Mbit/s is sent every layer that the edges have open, whatever the gateway has left. That was 100 to 150 Mbit/s for about 7 s after each start of the download, and over half of all packets were dropped.
+
+| Bridge | Runs, four at a time on two busy cores | The fourth client's first byte |
+|---|---|---|
+| As in the script | 32 | Up to 9 s. It was over 3 s in 16, and two got 503 |
+| With snooping, which [the network must have](../docs/operators/requirements.md) | 24 | 1.6 to 2.1 s, of which 1.5 s is the wait for channels |

@@ -47,6 +47,8 @@ pub struct Outcome {
     pub lasted: Duration,
     /// The last figures of each edge process.
     pub stats: Vec<StatsSnapshot>,
+    /// How many finished downloads those processes have counted.
+    pub counted: u64,
     /// What each console's line had carried when the last download ended.
     pub lines: Vec<LineCounters>,
     /// The same for the backbone, if that is the only link.
@@ -160,6 +162,12 @@ pub fn run(scenario: &Scenario, trace: bool) -> Result<Outcome, Breach> {
         sealed_twice: world.around.checks.nonces.sealed_twice,
         lasted: world.around.now - START,
         stats: world.edges.iter().flat_map(|edge| &edge.stats).map(|s| s.snapshot()).collect(),
+        counted: world
+            .edges
+            .iter()
+            .flat_map(|edge| &edge.stats)
+            .flat_map(|it| it.outcomes().titles.into_values())
+            .sum(),
         lines,
         backbone,
         links,

@@ -1,5 +1,7 @@
 //! A download is counted once, whenever its edge dies or pauses.
 
+use std::time::Duration;
+
 use tidecast_sender::census::Crowd;
 use tidecast_sender::census::stays::{Marks, REMEMBERED};
 use tidecast_sender::stats::News;
@@ -175,4 +177,29 @@ fn a_report_is_counted_once_though_its_edge_and_the_witness_die_together() {
     answer(&mut fleet, 1, &[]);
     let counted = bytes_in(&copy) + crowd(&mut fleet, 1).delivered_bytes.total();
     assert_eq!(counted, 2 * STEP, "its bytes are counted twice");
+}
+
+/// A known issue. Its disk has the completion, and nothing that names it.
+#[test]
+#[should_panic(expected = "it has finished twice")]
+fn a_download_is_counted_once_though_its_edge_dies_while_it_is_cut_off() {
+    let mut fleet = fleet();
+    fleet.reaches = |from, to| (from == 0) == (to == 0);
+    let offered = come(&mut fleet, 0, None);
+    report(&mut fleet, 0, 8);
+    let disk = fleet.edge(0).stats.save_outcomes(Duration::ZERO);
+    fleet.stopped.insert(0);
+    come(&mut fleet, 1, Some(Reported { completions: 1, ..moved(offered, 8) }));
+    report(&mut fleet, 1, 8);
+    fleet.run(2000);
+
+    fleet.shards[0] = Fleet::new(3, 3).shards.remove(0);
+    let now = fleet.edge(0).now;
+    fleet.edge(0).stats.restore_outcomes(disk, Duration::ZERO, now);
+    (fleet.reaches, fleet.stopped) = (|_, _| true, [].into());
+    fleet.run(10_000);
+    let finished = |edge| fleet.edge(edge).stats.outcomes().titles.values().sum::<u64>();
+    let finished = (0..3).map(finished).sum::<u64>();
+    assert!(finished > 0);
+    assert_eq!(finished, 1, "it has finished twice");
 }

@@ -87,3 +87,27 @@ fn a_console_that_has_waited_for_a_block_looks_for_another_edge_sooner() {
     let pressed = probes_after_a_death(at, Some(hung_disk));
     assert!(pressed[0] + pressed[1] >= 6, "{pressed:?}");
 }
+
+/// How many of two downloads the edges count, if all are down for so long from just before the first ends.
+fn counted_after_outage(seconds: u64) -> u64 {
+    let mut calm = Scenario { length: 1_000_000, ..Scenario::steady(3, 2) };
+    calm.customers[1].arrives = Duration::from_secs(40);
+    let ends = calm.customers[0].arrives + run(&calm, false).unwrap().received[0];
+    let (at, lasts) = (ends - Duration::from_millis(1), Duration::from_secs(seconds));
+    let faults = vec![Fault { at, lasts, trouble: Trouble::KillEdges(vec![0, 1, 2], Disk::Kept) }];
+    let outcome = run(&Scenario { faults, ..calm }, false).unwrap();
+    assert!(outcome.took[0].unwrap() < at + Duration::from_secs(1), "it waited for an edge");
+    outcome.counted
+}
+
+#[test]
+fn a_download_that_ends_in_a_short_outage_is_counted() {
+    assert_eq!(counted_after_outage(2), 2);
+}
+
+/// A known issue. A console must be free to exit.
+#[test]
+#[should_panic(expected = "no edge has counted it")]
+fn a_download_that_ends_in_a_long_outage_is_counted() {
+    assert_eq!(counted_after_outage(12), 2, "no edge has counted it");
+}

@@ -87,6 +87,17 @@ fn they_are_locked_out_when_they_are_revoked_or_their_tokens_expire() {
     }
 }
 
+/// A known issue. A pass has the expiry of the token that earned it, and only a connection can show another.
+#[test]
+#[should_panic(expected = "they lost their keys")]
+fn a_console_that_has_only_a_pass_can_use_a_renewed_token() {
+    let token_life = Some(Duration::from_secs(75));
+    assert_eq!(run(&Scenario { token_life, ..calm() }, false).unwrap().missed_a_key, [0; 0]);
+    let outcome = run(&Scenario { token_life, ..takeover(10) }, false).unwrap();
+    assert!(outcome.renewals > 0 && keys_by_pass(&outcome) > 0);
+    assert!(outcome.missed_a_key.is_empty(), "they lost their keys");
+}
+
 #[test]
 fn they_go_on_from_one_part_to_the_next() {
     let speed = |scale| {
