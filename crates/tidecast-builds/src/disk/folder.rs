@@ -348,10 +348,15 @@ impl Disk for Folder {
 
     fn room(&mut self) -> Result<Room> {
         let probe = || {
-            let room = tidecast_console::Room::of(&tempfile::tempfile_in(self.path.join(WORK))?)?;
+            let file = tempfile::tempfile_in(self.path.join(WORK))?;
+            let tidecast_console::Room { free, can_punch } = tidecast_console::Room::of(&file)?;
+            // NFS gives the length of a request for that of a block, so a real folder bounds it.
+            let disk = rustix::fs::fstatvfs(&file)?;
+            let cluster = disk.f_frsize.min(self.parents.top().metadata(WORK)?.blocks() * 512);
+            let entries = Some(disk.f_favail).filter(|free| *free < disk.f_files);
             let known = self.moves_by_copy;
             let moves_by_copy = known.map_or_else(|| moves::take_copies(self.parents.top()), Ok)?;
-            io::Result::Ok(Room { free: room.free, can_punch: room.can_punch, moves_by_copy })
+            io::Result::Ok(Room { free, cluster, entries, can_punch, moves_by_copy })
         };
         let room = probe().map_err(cant("find the free space of", self.path.display()))?;
         self.moves_by_copy = Some(room.moves_by_copy);

@@ -118,6 +118,10 @@ pub struct FileStat {
 pub struct Room {
     /// The bytes that this user may still take.
     pub free: u64,
+    /// The room that a small folder takes, as does the least file. It is a whole cluster on exFAT.
+    pub cluster: u64,
+    /// How many more files, folders and links it can hold, or `None` if it does not count them.
+    pub entries: Option<u64>,
     /// Whether files can have holes.
     pub can_punch: bool,
     /// Whether a file needs room for a copy while it leaves the work folder.

@@ -1,5 +1,8 @@
 //! Weighs the room that a route takes against what it frees and what the disk has.
 
+use std::collections::HashSet;
+use std::io;
+
 use super::claim::Whose;
 use super::guard::is_in_work;
 use super::plan::{Batch, Staged};
@@ -9,12 +12,15 @@ use super::route::Route;
 use super::schedule::{Demand, Schedule};
 use super::site::Site;
 use super::survey::Survey;
-use crate::disk::{Disk, Stat};
-use crate::error::{Error, Result};
-use crate::manifest::{Manifest, PIECE};
+use super::work::Work;
+use crate::disk::{Disk, Room, Stat};
+use crate::error::{Error, Result, cant};
+use crate::manifest::{Entry, Manifest, PIECE};
 
 /// The room that an entry or a piece takes in folders, two journals and the record.
 const BOOKKEEPING: u64 = 160;
+/// The files and folders of an update itself, such as its journal.
+const OWN_ENTRIES: u64 = 16;
 /// An update begins only with this much to spare, so that it still fits if it is cut short.
 const SPARE: u64 = 256 << 10;
 
@@ -24,7 +30,11 @@ pub struct Budget {
     allowance: u64,
     /// The room that is needed besides that of the staged pieces.
     reserve: u64,
-    free: u64,
+    /// What is needed besides that until the update has begun.
+    spare: u64,
+    /// The files, folders and links that are still to be made.
+    entries: u64,
+    room: Room,
 }
 
 impl Budget {
@@ -52,6 +62,10 @@ impl Budget {
 
         let is_staged = staged.last().expect("the target is the last");
         let mut reserve = room_to_commit((site, survey), (target, is_staged), &reclaim)?;
+        let cluster = room.cluster.max(DISK_BLOCK);
+        let (entries, bytes) = new_entries(site, survey, (target, &route.work), cluster)?;
+        reserve += bytes + OWN_ENTRIES * DISK_BLOCK;
+        let spare = SPARE + OWN_ENTRIES * (cluster - DISK_BLOCK);
         if room.moves_by_copy {
             reserve += longest_moved(site, survey, target)?;
         }
@@ -67,15 +81,21 @@ impl Budget {
             }
         }
         let demand = Demand { costs, gains, batch: batch(target.size()) };
-        Ok(Self { reclaim, demand, allowance, reserve, free: room.free })
+        Ok(Self { reclaim, demand, allowance, reserve, spare, entries, room })
     }
 
     /// When to free old bytes. It fails if the disk is too small even so.
     pub fn schedule(&self, has_begun: bool) -> Result<Schedule> {
-        let reserve = self.reserve + if has_begun { 0 } else { SPARE };
-        let schedule = self.demand.schedule(self.allowance.min(self.free.saturating_sub(reserve)));
-        match (schedule.peak + reserve).saturating_sub(self.free) {
-            0 => Ok(schedule),
+        let (spare, own_entries) = if has_begun { (0, 0) } else { (self.spare, OWN_ENTRIES) };
+        let (reserve, Room { free, entries, .. }) = (self.reserve + spare, self.room);
+        let lacking = entries.map_or(0, |free| (self.entries + own_entries).saturating_sub(free));
+        let schedule = self.demand.schedule(self.allowance.min(free.saturating_sub(reserve)));
+        match (schedule.peak + reserve).saturating_sub(free) {
+            0 if lacking == 0 => Ok(schedule),
+            0 => {
+                let why = format!("the disk needs {lacking} more inodes");
+                Err(cant("add files to", ".")(io::Error::new(io::ErrorKind::StorageFull, why)))
+            }
             needed => Err(Error::DiskFull { needed }),
         }
     }
@@ -83,9 +103,25 @@ impl Budget {
     /// How many frames can be staged with the old build whole, while a download takes so many bytes.
     pub fn frames_beside(&self, download: u64) -> usize {
         let Schedule { frees, peak } = self.demand.schedule(self.allowance);
-        let fits = peak + self.reserve + download <= self.free;
+        let fits = peak + self.reserve + download <= self.room.free;
         frees.iter().take_while(|frees| fits && !**frees).count()
     }
+}
+
+/// How many entries are still to be made. Also the room of those that are folders, and what clusters add to the files.
+fn new_entries(
+    site: &mut Site,
+    survey: &Survey,
+    (target, work): (&Manifest, &Work),
+    cluster: u64,
+) -> Result<(u64, u64)> {
+    let staged = HashSet::<usize>::from_iter(work.staged_numbers(&mut site.disk)?);
+    let room = |entry: Entry| match entry.kind.size() {
+        _ if entry.kind.is_folder() => cluster,
+        size => size.next_multiple_of(cluster).saturating_sub(size.next_multiple_of(DISK_BLOCK)),
+    };
+    let new = survey.wrong(target).filter(|entry| !staged.contains(&entry.number));
+    Ok(new.fold((0, 0), |(count, bytes), entry| (count + 1, bytes + room(entry))))
 }
 
 /// Of the files that get their names, and those that would be put back if the update were refused.
@@ -104,10 +140,9 @@ fn room_to_commit(
     (target, is_staged): (&Manifest, &[bool]),
     reclaim: &Reclaim,
 ) -> Result<u64> {
-    let (mut folders, mut moved, mut copied) = (0, 0, 0);
+    let (mut moved, mut copied) = (0, 0);
     let can_punch = site.disk.room()?.can_punch;
     for entry in survey.wrong(target) {
-        folders += u64::from(entry.kind.is_folder());
         let kept @ 1.. = bytes_of(entry, |it| survey.is_kept[it]) else { continue };
         let (old, rest) = (survey.old(site, entry.path), entry.kind.size() - kept);
         let is_claimed = survey.leaving.get(&old).is_some_and(|it| it.whose != Whose::Player);
@@ -121,5 +156,5 @@ fn room_to_commit(
     }
     copied += moved.min(batch(target.size()).max(PIECE));
     let items = (survey.standing.len() + survey.is_kept.len()) as u64;
-    Ok(copied + (folders + 16) * DISK_BLOCK + items * BOOKKEEPING)
+    Ok(copied + items * BOOKKEEPING)
 }

@@ -452,7 +452,12 @@ impl<'a> Update<'a> {
 
     /// Makes `candidate` the guess if the folder is more like it than like `best`, and says so.
     fn consider(&mut self, candidate: Rc<Manifest>, names: Names, best: &mut Rc<Manifest>) -> bool {
-        let is_likelier = recognise::is_likelier(&mut self.site.disk, &candidate, best);
+        let (disk, index) = (&mut self.site.disk, self.index);
+        let [leads_here, does_best] = [candidate.id(), best.id()]
+            .map(|id| id == index.build || index.earlier.iter().any(|it| it.0 == id));
+        // Of a game and its add-on, the one to update is the one that leads to the wanted build.
+        let is_likelier = recognise::is_likelier(disk, &candidate, best)
+            || leads_here && !does_best && recognise::holds_both(disk, &candidate, best);
         if is_likelier {
             (self.journal.base, self.journal.target) = (candidate.clone(), candidate.clone());
             (self.journal.notes.is_guess, self.installed_as, *best) = (true, names, candidate);

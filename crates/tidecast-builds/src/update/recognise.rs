@@ -15,6 +15,11 @@ pub fn is_likelier(disk: &mut dyn Disk, candidate: &Manifest, rival: &Manifest) 
         && own.max(likeness(disk, candidate, &Manifest::default())) > 0.5
 }
 
+/// Whether the folder has most of what only each of two builds has, as when an add-on was copied into a game.
+pub fn holds_both(disk: &mut dyn Disk, one: &Manifest, other: &Manifest) -> bool {
+    likeness(disk, one, other) > 0.5 && likeness(disk, other, one) > 0.5
+}
+
 /// Whether the folder is like `candidate`, and lacks most of what only `recorded` has.
 pub fn has_replaced(disk: &mut dyn Disk, candidate: &Manifest, recorded: &Manifest) -> bool {
     likeness(disk, recorded, candidate) <= 0.5 && is_likelier(disk, candidate, recorded)

@@ -266,7 +266,13 @@ impl Disk for MemoryDisk {
     }
 
     fn room(&mut self) -> Result<Room, Error> {
-        Ok(Room { free: 1 << 40, can_punch: !self.has_no_holes, moves_by_copy: false })
+        Ok(Room {
+            free: 1 << 40,
+            cluster: 0,
+            entries: None,
+            can_punch: !self.has_no_holes,
+            moves_by_copy: false,
+        })
     }
 
     fn user_of(&mut self, files: &[&str]) -> Option<User> {

@@ -1,9 +1,13 @@
 //! Disks that ignore case, or can't hold all that a build may have.
 
 use rand::prelude::*;
+use tempfile::TempDir;
+use tidecast_builds::internals::Folder;
+use tidecast_testing::{system, with_private_mounts};
 
 use crate::crashes::crash;
 use crate::player::Player;
+use crate::real_disks::{player, take_turn};
 use crate::studio::Studio;
 use crate::tree::{MIB, Node, Tree};
 
@@ -79,4 +83,38 @@ fn a_respelled_file_is_still_the_builds_when_its_folder_becomes_a_file() {
     player.get(&studio, 0);
     player.get(&studio, 1);
     player.get_exactly(&studio, 2);
+}
+
+#[test]
+fn a_disk_with_too_few_inodes_stops_the_update_before_any_change() {
+    let _turn = take_turn();
+    let old = Tree::of(&[("game", 90_000)]);
+    let levels = (0..40).map(|level| format!("level-{level}/map"));
+    let new = levels.fold(Tree::of(&[("game", 90_001)]), |tree, path| tree.file(&path, "a map"));
+    let (studio, home) = (Studio::publish(&[&old, &new], 1), TempDir::new().unwrap());
+    with_private_mounts(|| {
+        let home = home.path().display().to_string();
+        system(&format!("mount -t tmpfs -o nr_inodes=70 tmpfs {home}"));
+        player(&home).get_exactly(&studio, 0);
+        let error = player(&home).try_get(&studio, 1).unwrap_err().to_string();
+        assert!(!player(&home).has_journal(), "{error}");
+        assert_eq!(player(&home).tree().without(".tidecast"), old);
+        system(&format!("mount -o remount,nr_inodes=120 {home}"));
+        player(&home).get_exactly(&studio, 1);
+    });
+}
+
+#[test]
+fn a_copy_of_a_game_is_not_taken_for_the_add_on_in_it() {
+    let _turn = take_turn();
+    let (old, maps) = (Tree::of(&[("main.pak", 3 * MIB)]), Tree::of(&[("maps.pak", 2 * MIB)]));
+    let new = old.clone().edit("main.pak", |bytes| bytes[0] ^= 1);
+    let game = Studio::with_names(&[("kestrel-1.0", &old), ("kestrel-1.1", &new)], 1, None);
+    let (add_on, home) =
+        (Studio::with_names(&[("maps-1.0", &maps)], 0, None), TempDir::new().unwrap());
+    Player::on(Folder::lock(&home.path().join("maps")).unwrap()).get_exactly(&add_on, 0);
+    let with_maps = |tree: Tree| tree.file("maps.pak", maps.bytes("maps.pak"));
+    with_maps(old).write_to(&mut player(&home).disk);
+    player(&home).get(&game, 1);
+    assert_eq!(player(&home).tree(), with_maps(new));
 }
