@@ -726,6 +726,9 @@ Each entry says how a bug showed, what caused it, what was tried and what the fi
 | [1205](bug-1205-votes-that-returned-10-s-late.md) | A site's votes could return 10 s late |
 | [1220](bug-1220-waiting-changes-of-voters.md) | An edge dies while a change of voters waits |
 | [1222](bug-1222-offers-and-an-abandoned-archive.md) | What the last changes to offers and moves broke |
+| [1225](bug-1225-status-forgot-a-lapsed-ban.md) | `status` forgot a ban that had lapsed, and exited 0 |
+| [1226](bug-1226-missed-move-and-damaged-copy.md) | An edge that missed a move, and a damaged copy in the folder |
+| [1228](bug-1228-narrowed-key-came-back-wide.md) | A token key that had been narrowed came back with its wider settings |
 | [1240](bug-1240-rollback-lapsed-with-its-voters.md) | Changes to a branch returned in part, or wrongly |
 | [1243](bug-1243-keys-in-lzma-and-wrapped-base64.md) | `publish` missed keys in LZMA, Deflate64, wrapped base64 and long Zstandard |
 | [1244](bug-1244-returning-title-had-no-groups.md) | A publish did not return if another title had drawn its groups |
@@ -739,11 +742,17 @@ Each entry says how a bug showed, what caused it, what was tried and what the fi
 | [1265](bug-1265-what-a-console-cannot-know-of-a-folder.md) | Three cases in which a console can't know what a folder is |
 | [1266](bug-1266-c-library-aborted-with-megabytes-left.md) | The C library aborted with megabytes left, or gave the wrong status |
 | [1267](bug-1267-words-after-a-version.md) | The words after a version were misread both ways |
+| [1268](bug-1268-new-folders-filled-a-card.md) | New folders filled a card after the old game had gone |
+| [1269](bug-1269-moved-game-was-taken-for-its-add-on.md) | A moved game was taken for the add-on in it |
 | [1280](bug-1280-watch-changed-the-edges.md) | `watch` changed a gauge on the edges |
 | [1281](bug-1281-alert-missed-a-loss-after-a-seeding.md) | After a seeding, Prometheus could not see a loss |
 | [1282](bug-1282-alert-outlasted-a-seeding-from-the-folder.md) | A `status` just after a seeding left the alert of lost changes on for a day |
+| [1283](bug-1283-conditional-get-brought-a-grace-back.md) | A request that got no bytes brought a finished client's grace back |
+| [1284](bug-1284-pass-holder-cannot-renew.md) | A console that has only a key pass can't use a renewed token |
+| [1285](bug-1285-two-miscounts-that-stay.md) | Two miscounts of finished downloads that stay |
 | [1300](bug-1300-restored-folder-forgot-a-studio.md) | A restored folder gave a new studio the names of one that it had forgotten |
 | [1301](bug-1301-build-listed-without-its-part.md) | `publish` exited 0 though the edges had lost a part of its build |
 | [1302](bug-1302-link-that-becomes-a-folder.md) | An update counted on files behind a link that it was about to remove |
 | [1303](bug-1303-unreadable-work-file.md) | An unreadable sector in `PATH.resume` stopped a download for good |
 | [1304](bug-1304-in-place-needed-its-growth-twice.md) | An update in place needed room for a file's growth twice on exFAT |
+| [1305](bug-1305-builds-that-return-together.md) | Two builds that are published again together don't get their patches back |
