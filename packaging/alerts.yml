@@ -27,11 +27,18 @@ groups:
             If the archive is lost, run `tidecast seed-archive`.
       - alert: TidecastChangesLost
         # Only a witness can tell: either the fleet's folder, whose commands tell the edges, or Prometheus itself.
+        # A restore that undoes a seeding goes back to an earlier history, which the last part looks for.
         expr: >-
           max by (job) (tidecast_lost_changes) == 1
           or max by (job) (
             max by (job, history) (tidecast_confirmed_changes)
             < max by (job, history) (max_over_time(tidecast_confirmed_changes[7d]))
+          )
+          or (
+            max by (job) (tidecast_confirmed_changes)
+            < max by (job) (max_over_time(tidecast_confirmed_changes[7d]))
+            and on (job) max by (job, fleet) (tidecast_archive_generation)
+            < max by (job, fleet) (max_over_time(tidecast_archive_generation[7d]))
           )
         for: 1m
         labels: { severity: page }

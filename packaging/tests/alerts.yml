@@ -188,6 +188,26 @@ tests:
           - { labels: '{alertname="TidecastChangesLost",job="tidecast-west"}', value: 1 }
       - { expr: *firing, eval_time: 130m, exp_samples: [] }
 
+  - name: restores undo a seeding with and without later changes, and a new fleet takes a seeded one's place
+    interval: 1m
+    input_series:
+      - { series: 'tidecast_confirmed_changes{job="tidecast",instance="a",history="first"}', values: 3x4 stale _x4 3x9 stale }
+      - { series: 'tidecast_confirmed_changes{job="tidecast",instance="a",history="seeded"}', values: _x5 4x4 stale }
+      - { series: 'tidecast_confirmed_changes{job="tidecast",instance="a",history="again"}', values: _x20 3x10 }
+      - { series: 'tidecast_archive_generation{job="tidecast",instance="a",fleet="f"}', values: 0x4 7x4 0x9 8x10 }
+      - { series: 'tidecast_confirmed_changes{job="tidecast-west",instance="w",history="first"}', values: 3x4 stale _x4 3x20 }
+      - { series: 'tidecast_confirmed_changes{job="tidecast-west",instance="w",history="seeded"}', values: _x5 3x4 stale }
+      - { series: 'tidecast_archive_generation{job="tidecast-west",instance="w",fleet="g"}', values: 0x4 7x4 0x20 }
+      - { series: 'tidecast_confirmed_changes{job="tidecast-east",instance="e",history="old"}', values: 9x9 stale }
+      - { series: 'tidecast_confirmed_changes{job="tidecast-east",instance="e",history="new"}', values: _x10 1x20 }
+      - { series: 'tidecast_archive_generation{job="tidecast-east",instance="e",fleet="old"}', values: 7x9 stale }
+      - { series: 'tidecast_archive_generation{job="tidecast-east",instance="e",fleet="new"}', values: _x10 0x20 }
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 15m
+        exp_samples: [{ labels: '{alertname="TidecastChangesLost",job="tidecast"}', value: 1 }]
+      - { expr: *firing, eval_time: 25m, exp_samples: [] }
+
   - name: one bad link of two, as two edges report it
     interval: 1m
     input_series:

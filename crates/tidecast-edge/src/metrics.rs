@@ -173,6 +173,8 @@ fn render(
     let help =
         "Confirmed changes. This falls only if the history that the label names has lost some.";
     let changes = labelled("confirmed_changes", help, "history")?;
+    let help = "Rises with each seeding of an archive, and falls only if a restore undoes one.";
+    let generations = labelled("archive_generation", help, "fleet")?;
     // An edge that has only just started may not know yet how much is confirmed.
     let is_level = report.fleet.current && report.fleet.group <= Some(confirmed.head.slot);
     let is_known = is_level && report.fleet.matches_archive;
@@ -181,6 +183,7 @@ fn render(
         let ArchiveId { generation, random } = report.fleet.archive;
         let history = format!("{fleet}-{generation}-{random}");
         changes.with_label_values(&[&history]).set(confirmed.changes as i64);
+        generations.with_label_values(&[fleet]).set(generation.into());
     }
     let build = labelled("build_info", "Always 1. The label is this edge's version.", "version")?;
     build.with_label_values(&[&report.version]).set(1);

@@ -97,6 +97,7 @@ fn counted_after_outage(seconds: u64) -> u64 {
     let faults = vec![Fault { at, lasts, trouble: Trouble::KillEdges(vec![0, 1, 2], Disk::Kept) }];
     let outcome = run(&Scenario { faults, ..calm }, false).unwrap();
     assert!(outcome.took[0].unwrap() < at + Duration::from_secs(1), "it waited for an edge");
+    assert!((1..=2).contains(&outcome.counted), "{} were counted", outcome.counted);
     outcome.counted
 }
 

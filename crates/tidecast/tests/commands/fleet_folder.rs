@@ -45,6 +45,11 @@ fn every_change_and_a_read_only_status_fail_on_a_fleet_that_has_lost_a_removal()
         let arguments = ["-rm", "sh", "-c", script, env!("CARGO_BIN_EXE_tidecast")];
         work.tool("unshare", &arguments).contains("has lost changes")
     });
+    let mut later = work.start("watch --fleet fleet --listen 127.0.0.1:0");
+    let page = page_of(&mut later, "fleet at ");
+    wait_for("a page to show it after a later change", || {
+        figures(&work, &page)["concerns"].to_string().contains("has lost changes")
+    });
     assert_eq!(witness(), before);
 }
 

@@ -102,6 +102,9 @@ fn a_cold_start_after_a_seeding_keeps_the_series_that_would_show_a_loss() {
     work.run("seed-archive --fleet fleet");
     wait_for("the new series", || confirmed_changes(&work).0 != first);
     let seeded = confirmed_changes(&work).0;
+    let has_risen =
+        |line: &str| line.starts_with("tidecast_archive_generation{") && !line.ends_with(" 0");
+    wait_for("the generation to rise", || metrics(&work).lines().any(has_risen));
     kill_edges(&up);
     let _edges = [0, 1, 2].map(|edge| start_edge(&work, edge));
     (0..3).for_each(|edge| work.wait_until_serving(edge));
