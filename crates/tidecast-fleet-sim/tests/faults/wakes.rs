@@ -145,3 +145,50 @@ fn a_lockout_waits_until_an_epoch_that_was_withheld_is_in_use() {
     assert!(!fleet.serves(0) && !has_locked_out(&fleet));
     assert!(fleet.run_until(s(1.0), has_locked_out) && fleet.serves(0));
 }
+
+/// The heartbeats that lay in its socket come from a leader that has been turned off since.
+#[test]
+fn an_edge_that_has_just_heard_a_leader_still_takes_the_folders_ban() {
+    let mut fleet = fleet(3);
+    fleet.run_for(s(3.0));
+    let [leader, other, left] = fleet.roles();
+    fleet.pause(left);
+    fleet.run_for(s(0.5));
+    fleet.isolate(&[left]);
+    [leader, other].into_iter().for_each(|it| fleet.machines[it].reaches_archive = false);
+    assert_eq!(fleet.edit(leader, revoke("thief")).unwrap().standing, Standing::InForce);
+    fleet.keep_in_folder(leader);
+    [leader, other].into_iter().for_each(|index| fleet.stop(index));
+    fleet.resume(left);
+    fleet.run_for(s(0.05));
+    let call = fleet.continue_without(left, [leader, other].map(|it| EdgeId(it as u16)).into());
+    fleet.wait(call).unwrap();
+    assert!(fleet.is_revoked(left, "thief"));
+}
+
+/// Each leader dies before it has looked at the archive, and the second has renewed the others' reads by then.
+#[test]
+fn images_whose_leaders_die_in_turn_stop_within_3_s() {
+    for seed in 0..40 {
+        let mut fleet = fleet_of(seed, (0..5).map(edge));
+        fleet.run_for(s(3.0) + s(0.025) * seed as u32);
+        let (first, images) =
+            (fleet.leader().unwrap(), Vec::from_iter((0..5).map(|index| fleet.image(index))));
+        fleet.confirm(revoke("thief"));
+        fleet.run_for(s(20.0));
+        fleet.archive_latency = s(0.1);
+        (0..5).for_each(|index| fleet.restore(index, &images[index], false));
+        let restored = fleet.now;
+        fleet.run_for(s(0.4));
+        fleet.stop(first);
+        if fleet.run_until(s(1.5), |it| it.leader().is_some()) {
+            let second = fleet.leader().unwrap();
+            fleet.run_for(s(0.05));
+            fleet.stop(second);
+        }
+        fleet.run_for(restored + s(3.0) - fleet.now);
+        fleet.holds_for(5.0, |it| {
+            it.running().all(|index| !it.serves(index) || it.is_revoked(index, "thief"))
+        });
+    }
+}

@@ -136,9 +136,12 @@ impl Node {
             Call::LeaveArchive(..) => {
                 self.saver.fault(now).map(|cause| Err(Error::NotSynced(cause)))
             }
-            Call::Offer(..) if self.has_leader(now) => Some(Ok(None)),
+            // Only a read shows that it lacks nothing. A heartbeat may be from a leader that is off by now.
+            Call::Offer(..) if has_read => Some(Ok(None)),
             // Until it has read the archive, its chain may end with entries that have lost their slots.
-            Call::Offer(after, entries) if self.archive.unbroken(now).is_some() => {
+            Call::Offer(after, entries)
+                if !self.has_leader(now) && self.archive.unbroken(now).is_some() =>
+            {
                 if !host.breaks(Rule::TakeOffers) {
                     self.take_offer(*after, entries);
                 }
