@@ -15,6 +15,8 @@
 
 **What failed.** At first `revoke` took a withheld epoch to be in use, and returned before it began. Seed 1510 showed that, and `a_lockout_waits_until_an_epoch_that_was_withheld_is_in_use` failed until the lockout waited too.
 
-**Cost.** Channels return one mark later after a gap, or 1 s later if the archive is down. An edge of 0.5 skips the new field, and behaves as before. Copies whose archive takes over 1 s can still share a number until it answers.
+**Cost.** Channels return one mark later after a gap, or 1 s later if the archive is down. An edge of 0.5 skips the new field, and behaves as before.
+
+**What is left.** Copies whose archive takes over 1 s can still share a number until it answers. `clones_that_return_together_share_no_epoch_number_though_the_archive_is_slow` is expected to fail.
 
 **Test.** `clones_that_return_together_from_a_long_outage_share_no_epoch_number`, which failed before, and now also plays cuts and stopped clocks. `an_epoch_that_follows_a_gap_waits_only_a_second_for_an_archive_that_hangs` bounds the cost.

@@ -1,6 +1,6 @@
 # Bug 1204: the fleet's simulation misjudged two of the manual's limits
 
-**Found by** a sweep of fresh seeds ([bug 1159](bug-1159-seeds-that-the-stricter-checker-fails.md)). The simulation keeps its faults within the [limits of recovery](../docs/operators/backup.md#limits), and two seeds crossed one unnoticed. No limit was added or reworded.
+**Found by** a sweep of fresh seeds ([bug 1159](bug-1159-seeds-that-the-stricter-checker-fails.md)). The simulation keeps its faults within the [limits of recovery](../docs/operators/backup.md#limits), and two seeds crossed one unnoticed. No limit was added or reworded. The product did not change for either seed: both pass because the simulation now keeps within those limits, and the product would do the same again.
 
 ## Seed 3401108259: a second history
 
@@ -10,7 +10,7 @@
 
 **Cause.** If former voters could start a group, the simulation keeps one later edge in reach. It looked for former voters only on the disks as they were before the fault.
 
-**Fix.** It also looks at the history that each machine would start from after it. The fault is still drawn whenever one later edge runs.
+**Fix.** It also looks at the history that each machine would start from after it. Such a fault is then drawn only if a later edge runs, and no fault of the network or power cut is under way. Until the archive is whole again, none of those begins, and that edge is not stopped.
 
 **Test.** `former_voters_that_are_restored_with_the_archive_need_one_later_edge_in_reach` plays the story. Any one later edge keeps the ban, and with none it returns with those edges. `former_voters_that_ignore_the_one_copy_in_reach_lose_a_change` is a planted breach.
 

@@ -55,7 +55,7 @@ fn no_edge_misses_its_clones_change_after_pauses_and_hidden_rollbacks() {
 
 #[test]
 fn no_edge_keeps_a_key_by_the_time_of_a_leader_whose_clocks_stood_still() {
-    play(&[3301186133, 3401136850]);
+    play(&[3301186133]);
 }
 
 #[test]
@@ -64,6 +64,16 @@ fn no_hidden_image_that_is_paused_begins_an_epoch_that_a_banned_console_can_open
 }
 
 #[test]
-fn no_second_history_begins_as_old_disks_and_an_old_archive_return_in_a_power_cut() {
-    play(&[3401108259]);
+fn the_simulation_keeps_its_faults_within_the_manuals_limits() {
+    play(&[3401108259, 3401136850]);
+}
+
+#[test]
+fn no_ban_of_the_folder_is_lost_as_a_site_is_given_up() {
+    play(&[4101122669]);
+}
+
+#[test]
+fn no_image_serves_on_after_its_leaders_have_died() {
+    play(&[9080205, 933]);
 }

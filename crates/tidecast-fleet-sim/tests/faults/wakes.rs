@@ -27,8 +27,7 @@ fn paused_clones_send_under_no_old_key_as_they_wake() {
 }
 
 /// Both copies hold the grant, so the archive shows no conflict. The leader may wake well before its quorum.
-#[test]
-fn edges_that_wake_serve_with_a_grant_that_their_clones_have_confirmed() {
+fn wake_after_a_clones_grant(archive_latency: f64) {
     for (seed, later) in (0..20).zip([0.0, 4.0].into_iter().cycle()) {
         let mut fleet = fleet_of(seed, (0..2).map(edge));
         fleet.confirm(revoke("friend"));
@@ -42,7 +41,7 @@ fn edges_that_wake_serve_with_a_grant_that_their_clones_have_confirmed() {
         assert!(fleet.run_until(s(3.0), |it| !it.is_revoked(2, "friend")));
         (2..4).for_each(|index| fleet.stop(index));
         fleet.run_for(s(3.0));
-        fleet.archive_latency = s(0.05);
+        fleet.archive_latency = s(archive_latency);
         fleet.resume(leader);
         fleet.run_for(s(later));
         fleet.resume(other);
@@ -51,6 +50,18 @@ fn edges_that_wake_serve_with_a_grant_that_their_clones_have_confirmed() {
         });
         assert!(fleet.is_settled());
     }
+}
+
+#[test]
+fn edges_that_wake_serve_with_a_grant_that_their_clones_have_confirmed() {
+    wake_after_a_clones_grant(0.05);
+}
+
+/// A known issue. Consoles wait only 3 s for the archive.
+#[test]
+#[should_panic(expected = "it failed after")]
+fn edges_that_wake_serve_with_their_clones_grant_though_the_archive_is_slow() {
+    wake_after_a_clones_grant(0.3);
 }
 
 /// The edge that saw the era begin has lost its count. The third first hears of the era as the leader wakes.
@@ -93,8 +104,7 @@ fn an_edge_that_missed_the_start_of_an_era_does_not_bear_out_a_leader_whose_cloc
 }
 
 /// After a gap an epoch begins at once, whether the edges were paused, lost the time, or were cut apart.
-#[test]
-fn clones_that_return_together_from_a_long_outage_share_no_epoch_number() {
+fn return_with_clones(archive_latency: f64) {
     for (seed, outage) in (0..400).zip([0, 1, 0, 2].into_iter().cycle()) {
         let mut fleet = fleet_of(seed, (0..3).map(edge));
         fleet.run_for(s(30.0));
@@ -106,6 +116,7 @@ fn clones_that_return_together_from_a_long_outage_share_no_epoch_number() {
         }
         fleet.run_for(s(if outage == 1 { 9.0 } else { 40.0 }));
         fleet.network.cuts.clear();
+        fleet.archive_latency = s(archive_latency);
         match outage {
             1 => all.iter().for_each(|index| fleet.resume_with_stopped_clock(*index, true)),
             _ => all.iter().for_each(|index| fleet.resume(*index)),
@@ -117,6 +128,18 @@ fn clones_that_return_together_from_a_long_outage_share_no_epoch_number() {
         });
         assert!(!repeats, "an epoch number has two secrets in seed {seed}");
     }
+}
+
+#[test]
+fn clones_that_return_together_from_a_long_outage_share_no_epoch_number() {
+    return_with_clones(0.0);
+}
+
+/// A known issue. An epoch waits only 1 s for its mark.
+#[test]
+#[should_panic(expected = "an epoch number has two secrets")]
+fn clones_that_return_together_share_no_epoch_number_though_the_archive_is_slow() {
+    return_with_clones(2.0);
 }
 
 #[test]
@@ -189,6 +212,32 @@ fn images_whose_leaders_die_in_turn_stop_within_3_s() {
         fleet.run_for(restored + s(3.0) - fleet.now);
         fleet.holds_for(5.0, |it| {
             it.running().all(|index| !it.serves(index) || it.is_revoked(index, "thief"))
+        });
+    }
+}
+
+/// Messages that were on their way bring the images up to date with all but the time.
+#[test]
+fn images_that_get_the_groups_later_epochs_do_not_use_them_by_their_old_time() {
+    for seed in 0..40 {
+        let mut fleet = fleet_of(seed, (0..3).map(edge));
+        fleet.machines.iter_mut().for_each(|it| it.distance = s(0.015));
+        fleet.run_for(s(7.0));
+        let images = Vec::from_iter((0..3).map(|index| fleet.image(index)));
+        let first = fleet.leader().unwrap();
+        fleet.pause(first);
+        fleet.run_for(s(2.0));
+        fleet.resume(first);
+        fleet.confirm(revoke("thief"));
+        fleet.run_for(s(24.0));
+        let (leader, epoch) = (fleet.leader().unwrap(), fleet.epoch(0));
+        let call = Call::Edit(fleet.stamp(leader), revoke("other").into());
+        fleet.begin(leader, call);
+        fleet.run_for(s(0.005) * seed as u32);
+        (0..3).for_each(|index| fleet.restore(index, &images[index], false));
+        fleet.run_for(s(3.0));
+        fleet.holds_for(40.0, |it| {
+            it.machines.iter().filter_map(|m| m.lease(it.now)).all(|it| it.sequence > epoch)
         });
     }
 }

@@ -7,6 +7,7 @@ use std::time::Duration;
 use rand::Rng;
 use tidecast_wire::time::Time;
 
+use super::election::LOYALTY;
 use super::host::{Host, Rule, within};
 use super::state::Node;
 use super::state::archive_client::Purpose;
@@ -44,7 +45,8 @@ impl Node {
             Some(slot) => Some(read(&self.chain, slot.min(head))),
             None if self.leader.is_some() => self.next_archive_duty(host),
             None if self.has_leader(now) => {
-                self.next_verification(now).or_else(|| self.next_trial(host))
+                let duty = self.next_look(now).or_else(|| self.next_verification(now));
+                duty.or_else(|| self.next_trial(host))
             }
             None => self.write_start(host).or_else(|| {
                 if is_fresh { self.next_trial(host) } else { Some(read(&self.chain, head)) }
@@ -67,6 +69,14 @@ impl Node {
             let relocation = self.relocation().filter(|_| !host.breaks(Rule::RefuseOldArchive));
             host.ask_archive(ArchiveRequest { archive, relocation, job, is_checked });
         }
+    }
+
+    /// A follower looks at the next slot once for a leader that has fallen silent. The next may not live to do so.
+    fn next_look(&self, now: Time) -> Option<(Purpose, Job)> {
+        let due = self.led_at? + LOYALTY;
+        let job = Job::Probe(self.chain.head().slot + 1);
+        (self.archive.checked_at < due && due <= now)
+            .then_some((Purpose::Look { may_be_empty: true }, job))
     }
 
     fn next_verification(&self, now: Time) -> Option<(Purpose, Job)> {

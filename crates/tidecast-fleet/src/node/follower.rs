@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use tidecast_wire::catalogue::EPOCH_LEAD;
 use tidecast_wire::ids::EdgeId;
 use tidecast_wire::time::Time;
 
@@ -95,9 +96,15 @@ impl Node {
             (member.accepted.agreed, member.accepted.entry) = (agreed.clone(), None);
         }
         member.applied = agreed.clone();
+        let has_caught_up = member.reads.has_caught_up();
         self.clock.enter(agreed.era);
+        // No epoch is proposed sooner, so a clock that has yet to reach that time has stood still.
+        let proposed = agreed.epochs.last().map(|last| (agreed.era, last.start - EPOCH_LEAD));
+        if proposed.is_some_and(|time| self.clock.is_behind(time, host.now())) {
+            self.notice_pause(host.now());
+        }
         self.served.follow(&self.chain, agreed, host);
-        if member.reads.has_caught_up() {
+        if has_caught_up {
             self.served.show(agreed);
         }
         true
