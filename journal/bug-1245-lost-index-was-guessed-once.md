@@ -12,4 +12,4 @@
 
 **Still open.** The search can't stand in for a base that is gone ([bug 1007](bug-1007-four-faults-of-publishing-that-stay.md)).
 
-**Test.** `an_index_is_found_whatever_its_bases_were_at_the_time`, which uses the new calls and was not run on the old code. Both forms of the tester's script failed for the tester, and pass now.
+**Test.** `an_index_is_found_whatever_its_bases_were_at_the_time`, which uses the new calls and was not run on the old code. Both forms of the tester's script failed for the tester, and pass now. CI runs `tests/known-issues/history/build-of-0.5-returns-while-its-bases-are-up.py`.

@@ -135,6 +135,9 @@ impl Stream<'_> {
             bare_deflate::small_files(bytes, gap).for_each(|it| self.search.note(&it, self.path));
             from = from.max(range.end);
         }
+        // Other bytes can pass for a short stream, so this try must hide no later start.
+        let first = (offset == 0 && starts.first() != Some(&0)).then_some(0).into_iter();
+        self.open_each(Form::BareDeflate, first, (bytes, offset), &mut Vec::new())?;
         self.open_each(Form::BareDeflate, starts.into_iter(), (bytes, offset), unpacked)
     }
 

@@ -231,6 +231,28 @@ jwk = fixed.compress(json.dumps({'kty': 'OKP', 'crv': 'Ed25519', 'd': seed}).enc
     assert_packs_are_refused(start, &["bytes(64) + jwk + bytes(64)"]);
 }
 
+/// Python that makes `late`, a stream with the fixed codes whose key comes after 5 kB.
+const LATE_IN_FIXED_CODES: &str = "import random, zlib
+fixed = zlib.compressobj(wbits=-15, strategy=zlib.Z_FIXED)
+text = bytes(random.Random(1).choices(b'abcdefghijklmnopqrstuvwxyz ', k=5000))
+late = fixed.compress(text * 2 + open('fleet/admin.key', 'rb').read()) + fixed.flush()";
+
+#[test]
+fn a_key_is_found_anywhere_in_a_file_of_bare_deflate() {
+    assert_packs_are_refused(LATE_IN_FIXED_CODES, &["late"]);
+}
+
+/// A known issue. Nearly any bytes could start such a stream, so only the last KiB before a key's mark is tried.
+#[test]
+#[should_panic(expected = "the key was published")]
+fn a_key_is_found_in_any_bare_deflate_inside_a_pack() {
+    let (work, _up) = Workdir::with_fleet();
+    let write = "open('pack', 'wb').write(bytes(64) + late)";
+    work.tool("python3", &["-c", &format!("{LATE_IN_FIXED_CODES}\n{write}")]);
+    let mut publish = work.start("publish --fleet fleet pack --name pack --unchecked");
+    assert!(!publish.end().success(), "the key was published");
+}
+
 /// A known issue. Neither the start of such a stream nor its settings can be told from its bytes.
 #[test]
 #[should_panic(expected = "the key was published")]
