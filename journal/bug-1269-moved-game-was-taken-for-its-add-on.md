@@ -8,6 +8,6 @@
 
 **Fix.** If a folder holds two builds, the one that the wanted index lists wins. The add-on's files then stay, as a player's do.
 
-**Cost.** None that we know of. A game that is too old for the index to list can still lose the tie, and is then refused with nothing changed.
+**Cost.** None that we know of. A game that is too old for the index to list can still lose the tie, and is then refused with nothing changed. That stays a known issue.
 
-**Test.** `a_copy_of_a_game_is_not_taken_for_the_add_on_in_it`, which was seen to fail without the fix.
+**Test.** `a_copy_of_a_game_is_not_taken_for_the_add_on_in_it`, which was seen to fail without the fix. `an_old_game_that_has_moved_is_not_taken_for_the_add_on_in_it` is expected to fail.

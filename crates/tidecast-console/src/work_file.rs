@@ -154,21 +154,43 @@ impl WorkFile {
     }
 
     pub fn write(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
-        self.write_once(bytes, offset).or_else(|error| {
-            // A page that is only partly written is read first, so a bad sector would fail every try.
-            let (page, last) = (PAGE as u64, offset + bytes.len().saturating_sub(1) as u64);
+        let last = offset + bytes.len().saturating_sub(1) as u64;
+        self.despite_bad_pages([offset, last], || self.write_once(bytes, offset))
+    }
+
+    pub fn resize(&self, length: u64) -> io::Result<()> {
+        let ends = [self.file.metadata()?.len(), length].map(|end| end.saturating_sub(1));
+        self.despite_bad_pages(ends, || self.file.set_len(length))
+    }
+
+    /// A page that is only partly changed is read first, so a bad sector at either end would fail every try.
+    fn despite_bad_pages(
+        &self,
+        ends: [u64; 2],
+        change: impl Fn() -> io::Result<()>,
+    ) -> io::Result<()> {
+        change().or_else(|error| {
             let is_bad = |start: &u64| {
                 let read = self.file.read_at(&mut [0; PAGE], *start);
                 read.is_err_and(|error| Errno::from_io_error(&error) == Some(Errno::IO))
             };
-            let ends = [offset, last].into_iter().map(|at| at - at % page);
-            let bad = BTreeSet::from_iter(ends.filter(is_bad));
+            let pages = ends.into_iter().map(|at| at - at % PAGE as u64);
+            let bad = BTreeSet::from_iter(pages.filter(is_bad));
             if bad.is_empty() {
                 return Err(error);
             }
-            bad.into_iter().try_for_each(|start| self.erase(start..start + page, page))?;
-            self.write_once(bytes, offset)
+            bad.into_iter().try_for_each(|start| self.erase_page(start))?;
+            change()
         })
+    }
+
+    /// A last page is cut off, since to erase only what the file has of it would read it too.
+    fn erase_page(&self, start: u64) -> io::Result<()> {
+        let (end, length) = (start + PAGE as u64, self.file.metadata()?.len());
+        match (start..end).contains(&length) {
+            true => self.file.set_len(start).and_then(|()| self.file.set_len(length)),
+            false => self.erase(start..end, PAGE as u64),
+        }
     }
 
     fn write_once(&self, bytes: &[u8], offset: u64) -> io::Result<()> {

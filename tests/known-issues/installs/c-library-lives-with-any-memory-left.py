@@ -47,7 +47,7 @@ def body():
     sh("cc", "launcher.c", *flags(), "-o", "launcher")
     command = ["./launcher", *(Path(it).read_text().strip() for it in ["real/console.toml", "token"])]
     wrong, statuses = {}, set()
-    for left in [*range(0, 8 << 10, 20), 500 << 10]:
+    for left in [*range(0, 8 << 10, 256), *range(8 << 10, 32 << 10, 52), 500 << 10]:
         for file in Path().glob("out*"):
             file.unlink()
         done = subprocess.run(["prlimit", "--core=0", *command, str(left)], capture_output=True, text=True, check=False)

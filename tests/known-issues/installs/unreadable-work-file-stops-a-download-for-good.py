@@ -15,26 +15,29 @@ from worn_lib import spoil, worn_disk
 
 
 def body():
-    pack, record = noise("pack", 8 * MB), Path("disk/pack.resume")
+    pack, record = noise("pack", 15 * MB + 99), Path("disk/pack.resume")
     Path("source").write_bytes(pack)
     admin("publish", "source", "--name", "pack")
     with worn_disk():
-        first = start_get("pack", "disk/pack", "--unicast-only", "--max-rate", "1Mbit")
-        while not (record.exists() and record.stat().st_size and Path("disk/pack.partial").stat().st_blocks > 64):
-            need(first.poll() is None, "the first download has ended")
-            time.sleep(0.05)
-        first.send_signal(signal.SIGINT)
-        end(first)
-        if CONTROL:
+        for offset in 0, -1:
+            first = start_get("pack", "disk/pack", "--unicast-only", "--max-rate", "1Mbit")
+            while not (record.exists() and record.stat().st_size and Path("disk/pack.partial").stat().st_blocks > 64):
+                need(first.poll() is None, "the first download has ended")
+                time.sleep(0.05)
+            first.send_signal(signal.SIGINT)
+            end(first)
+            whole = record.read_bytes()
+            need(len(whole) % 4096, "the record ends with a whole sector")
             with record.open("r+b") as file:
-                file.write(bytes(4096))
-        else:
-            spoil(record, 0)
-        for _ in range(2):
+                # A sector that was never written is never read.
+                file.write(bytes(4096) if CONTROL else whole)
+            if not CONTROL:
+                spoil(record, offset)
             code, words = get("pack", "disk/pack", "--unicast-only")
-            if code == 0 and not differences("disk", {"pack": pack}):
-                fine("it resumed")
-        bug(f"two tries failed: {words}")
+            if code != 0 or differences("disk", {"pack": pack}):
+                bug(f"with byte {offset} unreadable: {words}")
+            Path("disk/pack").unlink()
+    fine("it resumed")
 
 
 main(body)

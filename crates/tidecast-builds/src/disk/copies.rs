@@ -193,7 +193,7 @@ mod tests {
     fn a_long_copy_gives_way_to_a_game_that_opens_it_to_save_but_not_to_a_reader() {
         for is_saving in [true, false] {
             let (folder, top) = &with_staged(STEP + 1);
-            let path = folder.path().join("slot");
+            let (path, began) = (folder.path().join("slot"), Instant::now());
             let open = || match is_saving {
                 true => top.write("slot", "level 57"),
                 false => top.read("slot").map(drop),
@@ -205,6 +205,7 @@ mod tests {
                     let is_waiting =
                         |line: &str| line.contains("BREAKING") && line.contains(&inode);
                     while !std::fs::read_to_string("/proc/locks").unwrap().lines().any(is_waiting) {
+                        assert!(began.elapsed().as_secs() < 40, "nobody waits for the lease");
                         thread::sleep(Duration::from_millis(5));
                     }
                     true

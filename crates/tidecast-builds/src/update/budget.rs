@@ -61,7 +61,8 @@ impl Budget {
             .saturating_sub(made.saturating_sub(reclaim.holes()));
 
         let is_staged = staged.last().expect("the target is the last");
-        let mut reserve = room_to_commit((site, survey), (target, is_staged), &reclaim)?;
+        let mut reserve =
+            room_to_commit((site, survey), (target, &route.work, is_staged), &reclaim)?;
         let cluster = room.cluster.max(DISK_BLOCK);
         let (entries, bytes) = new_entries(site, survey, (target, &route.work), cluster)?;
         reserve += bytes + OWN_ENTRIES * DISK_BLOCK;
@@ -137,7 +138,7 @@ fn longest_moved(site: &mut Site, survey: &Survey, target: &Manifest) -> Result<
 
 fn room_to_commit(
     (site, survey): (&mut Site, &Survey),
-    (target, is_staged): (&Manifest, &[bool]),
+    (target, work, is_staged): (&Manifest, &Work, &[bool]),
     reclaim: &Reclaim,
 ) -> Result<u64> {
     let (mut moved, mut copied) = (0, 0);
@@ -151,7 +152,16 @@ fn room_to_commit(
         let is_mended = survey.is_worth_mending(entry);
         match reclaim.has(&old) || can_punch && may_write && is_mended {
             true => moved += if is_mended { rest } else { kept },
-            false => copied += bytes_of(entry, |it| survey.is_kept[it] && !is_staged[it]),
+            false => {
+                // With no holes, the gaps between its staged pieces have their room already.
+                let taken = match site.disk.stat(&work.staged(entry))? {
+                    Some(Stat::File(staged)) if !can_punch => staged.allocated.min(staged.size),
+                    _ => 0,
+                };
+                let gaps = taken.saturating_sub(bytes_of(entry, |it| is_staged[it]));
+                let unstaged = bytes_of(entry, |it| survey.is_kept[it] && !is_staged[it]);
+                copied += unstaged.saturating_sub(gaps);
+            }
         }
     }
     copied += moved.min(batch(target.size()).max(PIECE));

@@ -114,6 +114,8 @@ impl<'a, 's> Transaction<'a, 's> {
         if is_clear {
             self.site.disk.sync()?
         } else {
+            // Staging may have taken more than was reckoned, and so may other programs meanwhile.
+            self.budget(&survey, &[])?.schedule(true)?;
             self.begin(&mut survey)?
         }
 

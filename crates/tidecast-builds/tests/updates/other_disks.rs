@@ -1,7 +1,10 @@
 //! Disks that ignore case, or can't hold all that a build may have.
 
+use std::fs::{self, File};
+
 use rand::prelude::*;
 use tempfile::TempDir;
+use tidecast_builds::Error;
 use tidecast_builds::internals::Folder;
 use tidecast_testing::{system, with_private_mounts};
 
@@ -104,17 +107,56 @@ fn a_disk_with_too_few_inodes_stops_the_update_before_any_change() {
     });
 }
 
-#[test]
-fn a_copy_of_a_game_is_not_taken_for_the_add_on_in_it() {
+/// The records of both are beside the folder. The wanted index lists so many `earlier` builds.
+fn update_a_moved_game_with_an_add_on(earlier: usize) {
     let _turn = take_turn();
     let (old, maps) = (Tree::of(&[("main.pak", 3 * MIB)]), Tree::of(&[("maps.pak", 2 * MIB)]));
     let new = old.clone().edit("main.pak", |bytes| bytes[0] ^= 1);
-    let game = Studio::with_names(&[("kestrel-1.0", &old), ("kestrel-1.1", &new)], 1, None);
-    let (add_on, home) =
-        (Studio::with_names(&[("maps-1.0", &maps)], 0, None), TempDir::new().unwrap());
-    Player::on(Folder::lock(&home.path().join("maps")).unwrap()).get_exactly(&add_on, 0);
+    let game = Studio::with_names(&[("kestrel-1.0", &old), ("kestrel-1.1", &new)], earlier, None);
+    let add_on = Studio::with_names(&[("maps-1.0", &maps)], 0, None);
+    let home = TempDir::new().unwrap();
+    for (folder, studio) in [("add-on", &add_on), ("old", &game)] {
+        Player::on(Folder::lock(&home.path().join(folder)).unwrap()).get_exactly(studio, 0);
+    }
     let with_maps = |tree: Tree| tree.file("maps.pak", maps.bytes("maps.pak"));
     with_maps(old).write_to(&mut player(&home).disk);
-    player(&home).get(&game, 1);
+    player(&home).try_get(&game, 1).expect("the update was refused");
     assert_eq!(player(&home).tree(), with_maps(new));
+}
+
+#[test]
+fn a_copy_of_a_game_is_not_taken_for_the_add_on_in_it() {
+    update_a_moved_game_with_an_add_on(1);
+}
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "the update was refused: AnotherGame")]
+fn an_old_game_that_has_moved_is_not_taken_for_the_add_on_in_it() {
+    update_a_moved_game_with_an_add_on(0);
+}
+
+#[test]
+fn room_that_goes_while_an_update_is_staged_stops_it_before_any_change() {
+    let _turn = take_turn();
+    let old = Tree::of(&[("game", 90_000), ("main.pak", 6 * MIB)]);
+    let new = old.clone().edit("main.pak", |bytes| bytes[MIB - 9..MIB + 9].fill(0));
+    let (studio, home) = (Studio::publish(&[&old, &new], 0), TempDir::new().unwrap());
+    with_private_mounts(|| {
+        let (path, filler) = (home.path().display(), home.path().join("filler"));
+        system(&format!("mount -t tmpfs -o size=24m tmpfs {path}"));
+        player(&home).get_exactly(&studio, 0);
+        // The update must then copy the pack's unchanged pieces.
+        fs::hard_link(home.path().join("game/main.pak"), home.path().join("backup")).unwrap();
+        let staged = home.path().join(format!("game/.tidecast/{:.16}/1", studio.indexes[1].build));
+        let outcome = player(&home).try_get_while(&studio, 1, &mut |_| {
+            if staged.exists() && !filler.exists() {
+                fs::write(&filler, vec![1; 32 * MIB]).unwrap_err();
+                let file = File::options().write(true).open(&filler).unwrap();
+                file.set_len(file.metadata().unwrap().len() - 2 * MIB as u64).unwrap();
+            }
+        });
+        assert!(matches!(outcome, Err(Error::DiskFull { .. })), "{outcome:?}");
+        assert_eq!(player(&home).tree(), old);
+    });
 }

@@ -231,6 +231,23 @@ fn a_game_is_refused_though_its_name_only_adds_a_word_after_a_version() {
     assert!(Player::with(&studio, 0).try_get(&studio, 1).is_err(), "the game was replaced");
 }
 
+/// A known issue.
+#[test]
+#[should_panic(expected = "these were refused")]
+fn an_update_is_taken_whatever_follows_its_version() {
+    let [first, second] = &with_one_engine(1);
+    let mut pairs = vec![
+        ("kestrel-41-3fa9c1", "kestrel-42-77ab01"),
+        ("kestrel-3FA9C1", "kestrel-77AB01"),
+        ("kestrel-1.0-preview", "kestrel-1.0-final"),
+    ];
+    pairs.retain(|(old, new)| {
+        let studio = Studio::with_names(&[(old, first), (new, second)], 1, None);
+        Player::with(&studio, 0).try_get(&studio, 1).is_err()
+    });
+    assert!(pairs.is_empty(), "these were refused: {pairs:?}");
+}
+
 #[test]
 fn the_branches_of_two_products_tell_them_apart_though_they_are_mostly_one_engine() {
     let [first, second] = &with_one_engine(16);

@@ -311,7 +311,7 @@ impl FileSink {
     }
 
     fn resize(&self, length: u64) -> io::Result<()> {
-        self.partial.file().set_len(length).map_err(naming("can't resize", self.partial.path()))
+        self.partial.resize(length).map_err(naming("can't resize", self.partial.path()))
     }
 
     fn proof(&self) -> io::Result<Proof> {

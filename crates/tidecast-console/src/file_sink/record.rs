@@ -46,7 +46,7 @@ impl Record {
             Ok(()) | Err(Errno::OPNOTSUPP) => Ok(()),
             Err(errno) => Err(errno.into()),
         };
-        let sized = file.set_len(length).and_then(|()| reserve());
+        let sized = self.0.resize(length).and_then(|()| reserve());
         sized.map_err(naming("can't write", self.0.path()))?;
         self.0.write(&header(MAGIC, layout), 0)
     }
