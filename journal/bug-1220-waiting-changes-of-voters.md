@@ -13,4 +13,4 @@ Calling it off is safe since the group has only had the old seats, and a cold st
 **Cost.** One more entry when a change is called off. It is an ordinary entry of voters, which 0.5 reads.
 
 **Tests.** `a_removed_edge_is_among_the_catalogues_voters_until_its_vote_has_gone`, `a_dead_edge_can_be_removed_while_it_holds_up_the_removal_of_another` and `a_change_of_voters_that_waits_for_the_archive_is_called_off_if_its_voters_die` each failed before the fix.
-`returning-archive-strands-a-removal.py` now plays the first two on the real programs, and demands a download at each stage. It failed before, and must pass. Bug 1221 was shown only in the simulation.
+On the real programs, the tester's `returning-archive-strands-a-removal.py` plays bug 1041. `dead-edge-is-removed-behind-a-removal.py` swaps the two edges for bug 1220, and demands a download after each step. Both failed before, and must pass. Bug 1221 was shown only in the simulation.

@@ -142,10 +142,10 @@ impl OneBranch {
     fn change(&self, edit: impl FnOnce(&Client, &Name) -> Result<()>) -> Result<()> {
         let name = &self.name;
         let changed = self.fleet.change(|client| {
-            edit(client, name)?;
-            Ok(client.branches()?.remove(name))
+            let branch = edit(client, name).and_then(|()| Ok(client.branches()?.remove(name)));
+            branch.with_context(|| format!("can't change the branch {name}"))
         });
-        match changed.with_context(|| format!("can't change the branch {name}"))? {
+        match changed? {
             Some(branch) => {
                 if let Some(next) =
                     branch.next.as_ref().filter(|it| branch.current(AS_LISTED) == Some(&it.build))

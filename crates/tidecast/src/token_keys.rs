@@ -156,16 +156,16 @@ fn rotate(option: &FleetOption) -> Result<()> {
             fleet.discard_next_token_key()?;
             new = fleet.next_token_key()?;
         }
-        Ok(client.add_token_keys(vec![new.clone().into()])?)
-    })?;
-    fleet.adopt_next_token_key()?;
-    say!("token.key is now the key {}. Give it to whatever issues tokens.", new.fingerprint())?;
-    if old != new.fingerprint() {
-        say!(
-            "Once consoles have new tokens, remove the old key {old} with `tidecast token-key remove`."
-        )?;
-    }
-    Ok(())
+        client.add_token_keys(vec![new.clone().into()])?;
+        fleet.adopt_next_token_key()?;
+        say!("token.key is now the key {}. Give it to whatever issues tokens.", new.fingerprint())?;
+        if old != new.fingerprint() {
+            say!(
+                "Once consoles have new tokens, remove the old key {old} with `tidecast token-key remove`."
+            )?;
+        }
+        Ok(())
+    })
 }
 
 fn remove(client: &Client, key: Fingerprint) -> Result<()> {

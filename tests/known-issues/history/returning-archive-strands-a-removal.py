@@ -1,34 +1,35 @@
 #!/usr/bin/env python3
-"""The archive's return stopped a fleet that served, though most of its voters were up.
+"""The archive's return stopped a fleet that served, and `continue-without` then refused as "the fleet has a quorum".
 
-1. Three edges. In an outage of the archive, `remove-edge 1` exits 3. The operator keeps edge 1 running, as told.
-2. Edge 2 is lost for good, and the archive returns. That confirms the removal, but edge 1 can't give up its vote.
-3. Remove edge 2 as well, and stop edge 1.
+1. Three edges. In an outage of the archive, `remove-edge 2` exits 3 (CONTROL=1: it is not run, and edge 2 dies with
+   edge 1). The operator keeps edge 2 running, as told.
+2. Edge 1 is lost for good. Edges 0 and 2 go on serving, until the archive returns.
+3. Run `continue-without 1`, and then the `remove-edge 1` that it asks for.
 
-Expected (C16): edge 0 serves throughout, and no command needs `--force`. It must pass.
+Expected (C16): the fleet serves, by itself or after those commands. It must pass.
 """
 
-from moving_lib import last_line, main, need, sh, until
+from moving_lib import CONTROL, last_line, main, need, sh, until
 
 
 def case(lab):
     lab.init(3)
     lab.bring_up(0, 1, 2)
-    lab.publish("game")
-    need(until(lambda: len(lab.status()["titles"][0]["held_by"]) == 3, 30), "a copy is missing")
     sh("mv", "fleet.archive", "away")
     need(until(lambda: lab.status()["archive_fault"], 30), "nobody misses the archive")
-    need(until(lambda: lab.run("remove-edge", "--fleet", "fleet", 1).code == 3, 30), "the removal did not wait")
-    lab.stop(2)
+    lost = [1, 2] if CONTROL else [1]
+    if not CONTROL:
+        need(lab.run("remove-edge", "--fleet", "fleet", 2).code == 3, "the removal did not wait for the archive")
+    lab.stop(*lost)
     sh("mv", "away", "fleet.archive")
-    need(until(lambda: lab.status()["unconfirmed"] == 0, 30), "the removal was not confirmed")
-    if not until(lambda: lab.gets("game"), 30):
-        return True, "the fleet has stopped"
-    for edge in (2, 1):
-        if not until(lambda: lab.run("remove-edge", "--fleet", "fleet", edge).code == 0, 30):
-            return True, last_line(lab.run("remove-edge", "--fleet", "fleet", edge))
-    lab.stop(1)
-    return not until(lambda: lab.gets("game"), 30), "both edges are removed"
+    if not until(lambda: not lab.status()["can_serve"], 15):
+        return False, "the fleet goes on serving"
+    for _ in range(5):
+        result = lab.run("continue-without", "--fleet", "fleet", *lost)
+        if lab.can_serve(5):
+            return False, "the fleet serves again"
+    removal = lab.run("remove-edge", "--fleet", "fleet", 1)
+    return not lab.can_serve(10), f"{last_line(result)} / {last_line(removal)}"
 
 
 main(case)

@@ -460,7 +460,12 @@ fn summarise(edges: Vec<EdgeStatus>, titles: Vec<TitleStatus>) -> Status {
     // A leader that has been cut off goes on saying that it leads, but in an older term.
     let newest = views().max_by_key(|view| (view.group, view.term, view.leader == Some(view.edge)));
     let voters = best.map(|view| view.voters.clone()).unwrap_or_default();
-    let serving = reports().filter(|r| r.health.takes_consoles() && is_as_good(&r.fleet));
+    // A change of voters may wait for days. The edge that gains or loses its vote by it takes no consoles meanwhile.
+    let is_between = |view: &FleetStatus| {
+        view.current && view.voter_sets.iter().any(|set| !set.contains(&view.edge))
+    };
+    let serving = reports().filter(|r| r.health.takes_consoles() || is_between(&r.fleet));
+    let serving = serving.filter(|report| is_as_good(&report.fleet));
     let serving = serving.filter(|report| voters.contains(&report.fleet.edge));
     let archive_fault = reports().find_map(|EdgeReport { fleet, .. }| {
         Some(format!("on edge {}, {}", fleet.edge, fleet.archive_fault.as_ref()?))
@@ -544,6 +549,19 @@ pub(super) mod tests {
             serving(running, |_, report| report.fleet.sites.clone_from(&sites)).ready
         };
         assert_eq!([1, 2, 3].map(is_ready), [false, false, true]);
+    }
+
+    #[test]
+    fn an_edge_that_waits_to_gain_or_lose_its_vote_counts_toward_serving() {
+        for (edges, last) in [(4, Health::CatchingUp), (3, Health::NoQuorum)] {
+            let mut status = serving(edges, |id, it| {
+                it.fleet.voter_sets =
+                    [edges - 1, edges].map(|all| (0..all).map(EdgeId).collect()).into();
+                it.health = if id == edges - 1 { last } else { Health::Serving };
+            });
+            status.edges[1].report = None;
+            assert!(summarise(status.edges, Vec::new()).can_serve);
+        }
     }
 
     #[test]

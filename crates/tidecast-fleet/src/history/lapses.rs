@@ -21,12 +21,12 @@ impl Chain {
                 let lacks = serials.any(|it| !state.catalogue.revoked_serials.contains(&it));
                 lost.extend(lacks.then(|| "the certificates that were revoked".to_owned()));
             }
-            let is_settled = |subject: &Subject| match (subject, state.guard.last(subject)) {
-                // What is done to a build is done to its index.
-                (Subject::Title(name), _) if name.is_part() => true,
-                (_, last) => (if edit.is_ban() { last.grant } else { last.any }) > fork.slot,
-            };
-            let open = subjects(&edit).into_iter().filter(|it| !is_settled(it));
+            let Ok(left) = state.reinstate(edit.clone(), fork.slot) else { continue };
+            // What is left of a branch's edit lacks its rollback.
+            let edit = if matches!(edit, Edit::SetBranch { .. }) { edit } else { left };
+            // What is done to a build is done to its index.
+            let is_part = |it: &Subject| matches!(it, Subject::Title(name) if name.is_part());
+            let open = subjects(&edit).into_iter().filter(|it| !is_part(it));
             lost.extend(open.filter(|it| state.gives_more(it, &edit)).map(|it| it.to_string()));
         }
         lost

@@ -23,8 +23,12 @@ impl State {
         let Some(theirs) = winner.catalogue.branches.get(name) else { return own.cloned() };
         let has_moved_there = winner.guard.last(&Subject::Branch(name.clone())).grant > fork;
         // A branch forgets its oldest builds.
-        let has_outgrown =
-            |own: &Branch| !was_removed && !theirs.builds(now).any(|it| own.ever_has(it));
+        let has_outgrown = |own: &Branch| {
+            let has = |build: &Name| own.has(build, u64::MAX);
+            !was_removed
+                && !theirs.builds(now).next().is_some_and(has)
+                && theirs.builds(now).skip_while(|it| !has(it)).all(has)
+        };
         match has_moved_there || own.is_some_and(has_outgrown) {
             true => Some(held_back(theirs, own, now)),
             false => own.cloned(),

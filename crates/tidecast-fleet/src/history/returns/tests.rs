@@ -282,11 +282,13 @@ fn a_lost_ban_is_named_until_it_has_returned_or_is_undone() {
     let withdraw: Changes = |it| it.ask(Edit::Withdraw(name("old")), false);
     let put_off: Changes = |it| it.ask(Edit::Reschedule(name("old"), LATER), false);
     let revoke: Changes = |it| it.ask(Edit::Revoke(thief()), false);
-    let cases: [(Changes, Changes, _); 12] = [
+    let cases: [(Changes, Changes, _); 14] = [
         (withdraw, |it| it, "the title old"),
         (withdraw, put_off, "the title old"),
         (withdraw, |it| it.publish("old", false), ""),
         (put_off, |it| it, "the title old"),
+        (put_off, |it| it.publish("old", false), "the title old"),
+        (put_off, |it| it.ask(Edit::Reschedule(name("old"), SOON), false), ""),
         (revoke, |it| it, "the console thief"),
         (revoke, revoke, ""),
         (revoke, |it| it.ask(Edit::Unrevoke(thief()), false), ""),
@@ -313,6 +315,26 @@ fn a_branch_that_has_forgotten_its_oldest_builds_has_not_taken_them_back() {
             .fold(it, |it, build| it.publish(&build, true).set("live", &build, 0))
     };
     assert_eq!(launched().live_after(nightly, |it| it).as_deref(), Some("old bad"));
+}
+
+#[test]
+fn nor_has_a_full_branch_that_forgets_one_build() {
+    let mut history = launched();
+    for build in (0..30).map(|nth| nth.to_string()) {
+        history.publish(&build, true).set("live", &build, 0);
+    }
+    let before = history.live_after(|it| it, |it| it);
+    let moves: [Changes; 3] = [
+        |it| it.set("live", "fix", 0),
+        |it| it.set("live", "fix", SOON),
+        |it| it.set("live", "fix", 0).set("live", "29", 0),
+    ];
+    for lost in moves {
+        assert_eq!(history.live_after(lost, |it| it), before);
+        assert_eq!(lost(&mut history.clone()).0.bans_lost_to(&history.0), [].into());
+    }
+    let back = history.live_after(|it| it.set("live", "fix", 0).set("live", "28", 0), |it| it);
+    assert!(back.unwrap().ends_with("27 28"));
 }
 
 #[test]
