@@ -303,6 +303,14 @@ impl Disk for Folder {
 
     fn read(&mut self, path: &str, offset: u64, buffer: &mut [u8]) -> Result<()> {
         let read = self.file(path, false).and_then(|file| file.read_exact_at(buffer, offset));
+        // The cache reads in large parts, so it also fails beside a bad sector.
+        let read = read.or_else(|error| match Errno::from_io_error(&error) {
+            Some(Errno::IO) => {
+                let (dir, name) = self.parents.of(path)?;
+                Proof::begin(dir, name, self.synced)?.read_exact_at(buffer, offset)
+            }
+            _ => Err(error),
+        });
         read.map_err(cant("read", path))
     }
 

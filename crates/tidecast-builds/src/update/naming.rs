@@ -47,12 +47,15 @@ impl<'a> Versioned<'a> {
     }
 }
 
-/// Whether the words after two versions say only which commit or stage each build is, or one name has none.
+/// Whether the words after two versions differ only in which commit, stage or hotfix each build is.
 pub fn end_alike(one: &[&str], other: &[&str]) -> bool {
-    let telling = |word: &&&str| !is_commit(word) && !is_stage(word);
-    one.is_empty()
-        || other.is_empty()
-        || one.iter().filter(telling).eq(other.iter().filter(telling))
+    // A hash may look like a code, so one of the two may.
+    let has_commit = one.iter().chain(other).any(|word| is_commit(word));
+    let telling = |word: &&&str| {
+        let is_hash = has_commit && word.len() >= DIGITS_IN_A_COMMIT && is_hex(word);
+        !is_hash && !is_stage(word) && split(word).0 != "hotfix"
+    };
+    one.iter().filter(telling).eq(other.iter().filter(telling))
 }
 
 /// The letters of a word that may be a game's name, as `kestrel2` may. A commit is none, even after git's `g`.

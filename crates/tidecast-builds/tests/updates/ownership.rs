@@ -198,6 +198,13 @@ fn one_layout_makes_no_versions_of_builds_whose_names_do_not_say_so() {
         ("acme-2027-01-09-kestrel", "acme-2027-01-09-falcon", 4, false),
         ("acme-x86-kestrel", "acme-x86-kestrel-racing", 4, false),
         ("kestrel-2-3fa9c1", "kestrel-3-77ab01", 4, false),
+        ("kestrel-1.0-hotfix1-win64", "kestrel-1.1-win64", 1, true),
+        ("kestrel-1.0-win64", "kestrel-1.0-patch1-win64", 1, true),
+        ("kestrel-2027-01-09-ab12345", "kestrel-2027-01-10-77ab01c", 1, true),
+        ("kestrel-2", "kestrel-2-tactics", 4, false),
+        ("acme-ps5", "acme-ps5-falcon", 4, false),
+        ("acme-ue5.3-kestrel", "acme-ue5.3", 4, false),
+        ("kestrel-41", "kestrel-41-hdtextures", 4, false),
     ] {
         let [first, second] = &with_one_engine(engine);
         let split = |name: &'static str| name.split(|it: char| it.is_ascii_digit()).next();
