@@ -8,8 +8,10 @@
 
 **Fix.** It makes both patches for each base, and tries each base as current, released, held or unused until the hash fits. That also finds an index with a plain patch back to a preload, which 0.5 made. Such a patch is not sent again.
 
-**Cost.** Such a publish makes a patch back to each base, and tries up to 65,536 indexes.
+**What failed.** The tester of the fixes for players found two more triggers. Version 0.5 ordered bases by their serials, which differs from the order of publishing after `--no-patches`, so both orders are tried. And a base that a branch names is now always a candidate.
 
-**Still open.** The search can't stand in for a base that is gone ([bug 1007](bug-1007-four-faults-of-publishing-that-stay.md)).
+**Cost.** Such a publish makes a patch back to each base, and tries up to 131,072 indexes.
+
+**Still open.** By reading, an old base that only a branch had named then, and whose patch back had the bytes of an older one, must be named with `--from` among the others. The search can't stand in for a base that is gone ([bug 1007](bug-1007-four-faults-of-publishing-that-stay.md)).
 
 **Test.** `an_index_is_found_whatever_its_bases_were_at_the_time`, which uses the new calls and was not run on the old code. Both forms of the tester's script failed for the tester, and pass now. CI runs `tests/known-issues/history/build-of-0.5-returns-while-its-bases-are-up.py`.

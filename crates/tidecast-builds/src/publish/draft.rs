@@ -10,6 +10,7 @@ pub(super) struct Draft {
 }
 
 /// An earlier build, with its index if it is on the fleet, and the patches that would have been made with it.
+#[derive(Clone)]
 pub(super) struct Candidate {
     pub index: Option<Index>,
     pub back: Option<Patch>,

@@ -1,5 +1,6 @@
 //! Gathers a build's titles, and the index that lists them.
 
+use std::cmp::Reverse;
 use std::fs;
 use std::path::{Path, PathBuf};
 
@@ -170,7 +171,12 @@ impl<'a> Release<'a> {
 
     /// The lost index, among all that the builds which it has [considered](Self::consider) could have given.
     pub fn find_index(&self, is_it: impl Fn(&Index) -> bool) -> Option<Index> {
-        self.draft.find(&self.candidates, 0, &is_it)
+        // Version 0.5 took them in the order of their serials, and then of their names.
+        let mut by_serial = self.candidates.clone();
+        by_serial.sort_by_key(|it| {
+            Reverse(it.index.as_ref().map(|it| (it.serial, it.full.owner.clone())))
+        });
+        [&self.candidates, &by_serial].into_iter().find_map(|it| self.draft.find(it, 0, &is_it))
     }
 
     /// The full title and the patches, each with its file. Publish them before the index, so that

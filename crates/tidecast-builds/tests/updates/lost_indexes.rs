@@ -45,4 +45,12 @@ fn an_index_is_found_whatever_its_bases_were_at_the_time() {
         assert!(again.find_index(|it| *it == first.index()).is_some(), "{roles:?}");
     }
     assert_eq!(again.find_index(|_| false), None);
+
+    let mut reversed = release(2);
+    bases
+        .iter()
+        .rev()
+        .for_each(|(nth, index)| reversed.consider(&builds[*nth], Some(index)).unwrap());
+    let fullest = again.find_index(|_| true).unwrap();
+    assert!(reversed.find_index(|it| *it == fullest).is_some(), "it tries only one order");
 }

@@ -108,19 +108,27 @@ impl State {
         let withdrawn = title.withdrawn || was_missed;
         let mut title = self.numbered(name.clone(), title)?;
         // A title that this history has listed keeps its groups.
-        if let Some(range) =
-            groups.filter(|_| self.catalogue.titles.get(&name).is_none_or(|it| it.is_reserved()))
+        if self.catalogue.titles.get(&name).is_none_or(|it| it.is_reserved())
             && self.groups_taken(&title).is_some()
         {
-            let others = self.catalogue.titles.values().map(|it| &**it);
-            let random =
-                u64::from_le_bytes(*title.layout.object().0.first_chunk().expect("it is longer"));
-            title.first_group =
-                range.place(title.plan.channels.len(), others, random).ok().or(title.first_group);
+            title = self.placed_anew(title, groups);
         }
-        title.withdrawn = withdrawn || self.groups_taken(&title).is_some();
+        title.withdrawn |= withdrawn || self.groups_taken(&title).is_some();
         let edit = Edit::Publish(name, title);
         self.check(&edit, &self.catalogue).map(|()| edit)
+    }
+
+    /// With no free place, only its name is reserved, and the next publish finds it one.
+    fn placed_anew(&self, title: Title, groups: Option<GroupRange>) -> Title {
+        let (object, others) =
+            (title.layout.object(), self.catalogue.titles.values().map(|it| &**it));
+        let random = u64::from_le_bytes(*object.0.first_chunk().expect("it is longer"));
+        match groups.and_then(|it| it.place(title.plan.channels.len(), others, random).ok()) {
+            Some(first) => Title { first_group: Some(first), ..title },
+            None => {
+                Title { number: title.number, ..Title::reserved(0, Some(object), title.release_at) }
+            }
+        }
     }
 }
 

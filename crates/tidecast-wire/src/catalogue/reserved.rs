@@ -1,4 +1,5 @@
-//! Names that a fleet of 0.3 or 0.4 kept after a restore had lost their titles.
+//! Names that a fleet of 0.3 or 0.4 kept after a restore had lost their titles, or whose titles have returned to a
+//! full range of groups.
 
 use crate::catalogue::{Plan, Title};
 use crate::ids::ObjectId;

@@ -72,7 +72,7 @@ impl<'a> Shelf<'a> {
         Ok(Self { fleet, client, titles, committed, studios, now, folder: spool.join("earlier") })
     }
 
-    /// The bases for a new build, the newest first.
+    /// The bases for a new build, the newest first. One whose index is lost gets any that 0.5 may have picked too.
     pub fn bases(&self, name: &Name, choices: &FolderOptions, report: Report) -> Result<Vec<Base>> {
         if choices.no_patches {
             return Ok(Vec::new());
@@ -98,12 +98,21 @@ impl<'a> Shelf<'a> {
             );
         }
         self.mark_current(bases.iter_mut().flat_map(|base| &mut base.known))?;
+        let is_lost = self.committed(name).is_some();
         for known in bases.iter_mut().flat_map(|base| &mut base.known) {
-            known.is_current = self.had_patch_back(name, &known.name).unwrap_or(known.is_current);
+            // A patch back that had the bytes of an older one has left no trace.
+            let had_it = self.had_patch_back(name, &known.name).unwrap_or(known.is_current);
+            known.is_current = had_it || is_lost && known.is_current;
         }
         if choices.from.is_empty() {
-            let mut rank = 0..;
-            bases.retain(|base| rank.next() < Some(NEWEST) || base.is_current());
+            let order =
+                |base: &Base| base.known.as_ref().map(|it| (it.index.serial, it.name.clone()));
+            let (mut rank, orders) = (0.., Vec::from_iter(bases.iter().map(order)));
+            let was_newest =
+                |base: &Base| orders.iter().filter(|it| **it > order(base)).count() < NEWEST;
+            bases.retain(|base| {
+                rank.next() < Some(NEWEST) || base.is_current() || is_lost && was_newest(base)
+            });
             bases.truncate(Index::MAX_EARLIER);
         }
         Ok(bases)

@@ -410,13 +410,14 @@ fn list_at<'a>(history: &'a mut History, title: &str, place: u8) -> &'a mut Hist
 #[test]
 fn a_title_whose_groups_are_taken_returns_on_others_or_else_withdrawn() {
     let all: [(Changes, _); 2] = [
-        (|it| list_at(it, "first", 0), ([232, 7, 0, 16], false)),
-        (|it| list_at(list_at(it, "first", 0), "second", 1), ([232, 7, 0, 0], true)),
+        (|it| list_at(it, "first", 0), (Some([232, 7, 0, 16]), false)),
+        (|it| list_at(list_at(it, "first", 0), "second", 1), (None, true)),
     ];
     for (others, (group, withdrawn)) in all {
         let titles = History::new().merged(|it| list_at(it, "lost", 0), others).titles;
         let lost = &titles[&name("lost")];
-        assert_eq!((lost.first_group, lost.withdrawn), (Some(group.into()), withdrawn));
+        assert_eq!((lost.first_group, lost.withdrawn), (group.map(Into::into), withdrawn));
+        assert_eq!((lost.is_reserved(), lost.layout.object()), (withdrawn, ObjectId([1; 32])));
     }
 }
 
