@@ -33,8 +33,10 @@ Making the orphans only once the group has started was weighed. A crash just aft
 
 **Fix.** The note of a move has the archive's ID. An edge that has heard of a later one asks at its config's place first. Forgetting the note once that place had answered was weighed, but the first start after the silence would still have been slow.
 
-**Cost.** An edge that missed a second move to a third place waits for the first place, if that is silent, until it is installed again.
+The tester of the fleet broke the first form, which did so at every request: an edge that had missed a second seeding in the new place waited each time for the silent old one. The edge now asks first wherever it was last answered. `an_edge_that_missed_a_seeding_in_the_new_place_asks_the_old_one_no_more` failed before that, and the tester's script passes now.
+
+**Cost.** Until it is installed again, such an edge waits once for the silent place after each restart, which takes 4 s.
 
 **Test.** `an_edge_that_missed_a_move_back_home_asks_the_abandoned_place_no_more`.
 
-Each of the three tests failed before its fix, and the tester's three scripts pass now.
+Each test failed before its fix, and the tester's three scripts pass now.

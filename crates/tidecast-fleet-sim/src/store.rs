@@ -25,7 +25,8 @@ pub struct Contents {
     pub late: Vec<(String, Bytes)>,
     /// How many bytes it has given out.
     pub bytes_read: usize,
-    round_trips: u32,
+    /// How many round trips it has been asked for.
+    pub round_trips: u32,
     /// The calls that end with the present round trip.
     waiting: Vec<Waker>,
 }

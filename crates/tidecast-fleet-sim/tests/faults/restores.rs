@@ -372,6 +372,28 @@ fn an_edge_that_missed_a_move_back_home_asks_the_abandoned_place_no_more() {
 }
 
 #[test]
+fn an_edge_that_missed_a_seeding_in_the_new_place_asks_the_old_one_no_more() {
+    let mut fleet = fleet(3);
+    assert!(fleet.seed_archive(&[0, 1, 2], None));
+    let old = fleet.store.clone();
+    fleet.machines.iter_mut().for_each(|machine| machine.store = old.clone());
+    assert!(fleet.seed_archive(&[0, 1, 2], None));
+    let new = fleet.store.clone();
+    fleet.stop(2);
+    assert!(fleet.seed_archive(&[0, 1], None));
+    *new.contents() = fleet.store.contents().clone();
+    (0..2).for_each(|index| fleet.machines[index].store = new.clone());
+    fleet.store = new;
+    fleet.start(2);
+    fleet.settle();
+    fleet.stop(0);
+    fleet.confirm(revoke("thief"));
+    let asked = old.contents().round_trips;
+    fleet.confirm(revoke("later"));
+    assert_eq!(old.contents().round_trips, asked);
+}
+
+#[test]
 fn an_edge_that_missed_a_second_move_still_finds_its_way_from_the_first() {
     let mut fleet = fleet(3);
     assert!(fleet.seed_archive(&[0, 1, 2], None));

@@ -3,6 +3,8 @@
 //! Only a move that the edge has heard of is followed. An edge that has not may have been restored, and stops.
 //! The old place may be lost along with its mark, so the edges that a seeding reaches are also told the new one.
 
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex};
 
 use tidecast_archive::Store;
@@ -22,6 +24,8 @@ pub struct Following {
     open: Box<Open>,
     /// That of the last request.
     trail: Mutex<Trail>,
+    /// Whether the last answer came by way of the place that the edge was told of.
+    has_told_place_answered: AtomicBool,
 }
 
 impl Following {
@@ -31,7 +35,13 @@ impl Following {
         configured: Archive,
         open: impl Fn(&[String]) -> Option<Arc<dyn Store>> + Send + Sync + 'static,
     ) -> Self {
-        Self { place, configured, open: Box::new(open), trail: Mutex::default() }
+        Self {
+            place,
+            configured,
+            open: Box::new(open),
+            trail: Mutex::default(),
+            has_told_place_answered: false.into(),
+        }
     }
 
     /// Does what an edge asks. It takes the way that a restarted edge would, so that a break in that shows.
@@ -45,19 +55,22 @@ impl Following {
         else {
             return self.follow(Trail::new(), &last, &request).await;
         };
-        // An archive that it was not told of may be back in the old place. No new config would then end the detour.
-        let [first, second] = match relocation.is_some_and(|it| it.archive < request.archive) {
-            true => [Trail::new(), vec![told]],
-            false => [vec![told], Trail::new()],
+        // An archive that it was not told of may be back in the old place, and either place may be silent.
+        let is_told_first = relocation.is_some_and(|it| it.archive >= request.archive)
+            || self.has_told_place_answered.load(Relaxed);
+        let ask = async |is_told: bool| {
+            let trail = Vec::from_iter(is_told.then(|| told.clone()));
+            let reply = self.follow(trail, &last, &request).await;
+            reply.inspect(|_| self.has_told_place_answered.store(is_told, Relaxed))
         };
-        match self.follow(first, &last, &request).await {
+        match ask(is_told_first).await {
             // The archive, or a later mark, may be in the other place.
             Err(
                 fault @ (ArchiveError::Moved(_)
                 | ArchiveError::Store(_)
                 | ArchiveError::Replaced
                 | ArchiveError::Empty),
-            ) => self.follow(second, &last, &request).await.map_err(|_| fault),
+            ) => ask(!is_told_first).await.map_err(|_| fault),
             other => other,
         }
     }
