@@ -12,4 +12,6 @@
 
 **What is left.** With round trips of 0.3 s, a new leader's marks used up the 3 s before the grant was confirmed. The console is then refused until it is. Copies of a fleet learn of each other promptly only through a prompt archive. `edges_that_wake_serve_with_their_clones_grant_though_the_archive_is_slow` is expected to fail.
 
+Slow disks do the same with no pause, as in seed 10002498, where the entry was a ban that both copies already had in force. No fix was tried: it would stop every download whenever an entry that the archive has stays unconfirmed. `edges_with_slow_disks_serve_with_a_grant_that_their_clones_have_confirmed` is expected to fail.
+
 **Test.** `edges_that_wake_serve_with_a_grant_that_their_clones_have_confirmed` failed before the fix. The seed's trace is the same up to its breach, and then passes.

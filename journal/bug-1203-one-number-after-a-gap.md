@@ -13,7 +13,7 @@
 | Start the epoch a fixed time later | Every gap would cost all of that time. |
 | Mark before proposing | A leader that died in between would leave a mark that its successor takes for a clone's. |
 
-**What failed.** At first `revoke` took a withheld epoch to be in use, and returned before it began. Seed 1510 showed that, and `a_lockout_waits_until_an_epoch_that_was_withheld_is_in_use` failed until the lockout waited too.
+**What failed.** At first `revoke` took a withheld epoch to be in use, and returned before it began. Seed 1510 showed that, and `a_lockout_waits_until_an_epoch_that_was_withheld_is_in_use` failed until the lockout waited too. In seed 10013244, the epoch was committed only after an election, when its second had passed. Each leader now gets a second of its own, which `an_epoch_that_is_committed_late_still_waits_for_its_mark` failed without.
 
 **Cost.** Channels return one mark later after a gap, or 1 s later if the archive is down. An edge of 0.5 skips the new field, and behaves as before.
 

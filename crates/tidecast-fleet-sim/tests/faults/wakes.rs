@@ -241,3 +241,43 @@ fn images_that_get_the_groups_later_epochs_do_not_use_them_by_their_old_time() {
         });
     }
 }
+
+/// The leader proposes the epoch as it wakes, and that is committed only after the next election.
+#[test]
+fn an_epoch_that_is_committed_late_still_waits_for_its_mark() {
+    for seed in 0..80 {
+        let mut fleet = fleet_of(seed, (0..2).map(edge));
+        fleet.run_for(s(30.0));
+        let [leader, other] = fleet.roles();
+        fleet.clone_fleet();
+        fleet.run_for(s(0.013) * seed as u32);
+        fleet.pause(leader);
+        fleet.run_for(s(32.0));
+        fleet.network.cut(&[leader], &[other]);
+        fleet.resume(leader);
+        fleet.run_for(s(1.5));
+        fleet.network.cuts.clear();
+        let repeats = fleet.run_until(s(3.0), |fleet| {
+            let [one, clone] = [0, 2].map(|index| fleet.machines[index].lease(fleet.now));
+            one.zip(clone).is_some_and(|(one, it)| one.sequence == it.sequence && one != it)
+        });
+        assert!(!repeats, "seed {seed}");
+    }
+}
+
+/// A known issue. Both copies have the entry, so the archive shows no conflict.
+#[test]
+#[should_panic(expected = "it refuses the console")]
+fn edges_with_slow_disks_serve_with_a_grant_that_their_clones_have_confirmed() {
+    let mut fleet = fleet(3);
+    fleet.confirm(revoke("friend"));
+    fleet.run_for(s(7.0));
+    fleet.machines.iter_mut().for_each(|it| it.disk_delay = s(5.0));
+    let call = Call::Edit(fleet.stamp(0), unrevoke("friend").into());
+    fleet.begin(0, call);
+    fleet.run_for(s(0.1));
+    fleet.clone_fleet();
+    assert!(fleet.run_until(s(1.0), |it| !it.is_revoked(3, "friend")));
+    fleet.run_for(s(3.0));
+    assert!(!fleet.serves(0) || !fleet.is_revoked(0, "friend"), "it refuses the console");
+}

@@ -144,6 +144,7 @@ impl Node {
         first.zip(self.leader.as_ref()).is_some_and(|(first, leader)| {
             leader.archiver.marked >= first.sequence
                 || self.clock.at(now) >= Some(first.start + MARK_WAIT)
+                    && now - leader.elected >= MARK_WAIT
         })
     }
 
