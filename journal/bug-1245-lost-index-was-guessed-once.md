@@ -12,6 +12,6 @@
 
 **Cost.** Such a publish makes a patch back to each base, and tries up to 131,072 indexes.
 
-**Still open.** By reading, an old base that only a branch had named then, and whose patch back had the bytes of an older one, must be named with `--from` among the others. The search can't stand in for a base that is gone ([bug 1007](bug-1007-four-faults-of-publishing-that-stay.md)).
+**Still open.** An old base that only a branch had named then, and whose patch back had the bytes of an older one, must be named with `--from` among the others (`tests/known-issues/studios/build-of-0.5-needs-its-old-base-named.py`). Nothing says which it was, and trying every earlier build would download them all. The search can't stand in for a base that is gone ([bug 1007](bug-1007-four-faults-of-publishing-that-stay.md)).
 
 **Test.** `an_index_is_found_whatever_its_bases_were_at_the_time`, which uses the new calls and was not run on the old code. Both forms of the tester's script failed for the tester, and pass now. CI runs `tests/known-issues/history/build-of-0.5-returns-while-its-bases-are-up.py`.
