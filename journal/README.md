@@ -190,6 +190,7 @@ it is. Commit 400fe04 is version 0.1.0. The carousel is whole for the last time 
 | [Baseline](baseline.md) | Which early commit are timings compared with? |
 | [Contradictions](contradictions.md) | What became of each disagreement between the documents |
 | [Leads on tokens and relays](leads-on-tokens-and-relays.md) | What became of each lead that testers had no time for |
+| [Sightings that were not repeated](sightings-that-were-not-repeated.md) | What testers saw once, and nobody has followed |
 | [Leads from outside specifications](leads-from-outside-specs.md) | What became of the last leads on buckets, mounts and names |
 
 ## Designs that were replaced

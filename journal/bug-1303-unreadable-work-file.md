@@ -8,6 +8,8 @@
 
 **Fix.** When a write to any of a download's working files fails, and the page at either end of it can't be read, that page is freed and the write is made again. Nothing readable is lost, and no working file is trusted anyway. It costs nothing unless a write fails.
 
-**What stays.** Only a header shows that a file is a download's. So `discard` still refuses if it can read none, and `--in-place` refuses such a `PATH.partial-new` and says to delete it.
+**What failed.** The first fix missed a file's last sector, which the tester of that fix found. It was mended afterwards.
+
+**Two refusals stay, by design.** Only a header shows that a file is a download's, and [no other file may be touched](bug-605-users-file-taken-for-a-partial.md). So `discard` refuses if it can read no header, and `--in-place` refuses such a `PATH.partial-new` and says to delete it.
 
 **Test.** `tests/known-issues/installs/unreadable-work-file-stops-a-download-for-good.py`, which was seen to fail without the fix. It spoils only `PATH.resume`.

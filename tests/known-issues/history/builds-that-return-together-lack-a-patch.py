@@ -48,6 +48,8 @@ def case(lab):
     need(lab.finish(job).code == 0, "the second build did not return")
     if CONTROL:
         lab.must(*publish("game-1"))
+    builds = [title for title in lab.status()["titles"] if title["name"] in ("game-1", "game-2")]
+    need([title["withdrawn"] for title in builds] == [False, False], "a build is not up")
     return any(withdrawn()), f"{sum(withdrawn())} of {len(withdrawn())} titles are withdrawn"
 
 

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""On exFAT, `get --in-place` of a file that grows by 20 MiB downloads it all and then fails, with 30 MiB free.
+"""On exFAT, `get --in-place` lets a file grow by 20 MiB with 30 MiB free.
 
 Expected: it needs "room only for the blocks that differ". With CONTROL=1, 45 MiB are free.
 It must pass.
@@ -19,11 +19,10 @@ def body():
     with card():
         Path("card/pack").write_bytes(old)
         leave((45 if CONTROL else 30) * MB)
-        for _ in range(2):
-            code, words = get("pack", "card/pack", "--unicast-only", "--in-place")
-            if code == 0 and not differences("card", {"pack": new}):
-                fine("it was updated")
-        bug(f"two tries failed: {words}")
+        code, words = get("pack", "card/pack", "--unicast-only", "--in-place")
+        if code != 0 or differences("card", {"pack": new}):
+            bug(f"it was not updated: {words}")
+    fine("it was updated")
 
 
 main(body)

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
-"""One unreadable sector in a paused download's `.resume` stops it for good.
+"""A paused download resumes though the first or last sector of its `.resume` can't be read.
 
-The drive would remap the sector if it were written. The same stops a folder's update.
+The drive remaps the sector when it is written.
 Expected: "damage to a file costs only what it hits". With CONTROL=1 the sector is overwritten with zeros instead.
 It must pass.
 """

@@ -144,6 +144,8 @@ fn a_file_behind_a_link_that_becomes_a_folder_is_not_counted_on() {
         player(&home).get_exactly(&studio, 0);
         let has_updated = player(&home).try_get(&studio, 1).is_ok();
         assert!(player(&home).tree() == studio.trees[usize::from(has_updated)]);
+        system(&format!("mount -o remount,size=32m {}", home.path().display()));
+        player(&home).get_exactly(&studio, 1);
     });
 }
 
