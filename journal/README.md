@@ -725,11 +725,14 @@ Each entry says how a bug showed, what caused it, what was tried and what the fi
 | [1203](bug-1203-one-number-after-a-gap.md) | Clones that returned together used one epoch number with two secrets |
 | [1204](bug-1204-two-seeds-beyond-the-limits.md) | The fleet's simulation misjudged two of the manual's limits |
 | [1205](bug-1205-votes-that-returned-10-s-late.md) | A site's votes could return 10 s late |
+| [1206](bug-1206-offer-dropped-for-a-stale-heartbeat.md) | `continue-without` lost a ban if an edge had just heard a leader |
+| [1207](bug-1207-images-whose-leaders-die.md) | Images whose leaders died in turn served for over 3 s |
 | [1220](bug-1220-waiting-changes-of-voters.md) | An edge dies while a change of voters waits |
 | [1222](bug-1222-offers-and-an-abandoned-archive.md) | What the last changes to offers and moves broke |
 | [1225](bug-1225-status-forgot-a-lapsed-ban.md) | `status` forgot a ban that had lapsed, and exited 0 |
 | [1226](bug-1226-missed-move-and-damaged-copy.md) | An edge that missed a move, and a damaged copy in the folder |
 | [1228](bug-1228-narrowed-key-came-back-wide.md) | A token key that had been narrowed came back with its wider settings |
+| [1229](bug-1229-what-the-tester-of-lapsed-bans-found.md) | What the tester of the report of lapsed bans found |
 | [1240](bug-1240-rollback-lapsed-with-its-voters.md) | Changes to a branch returned in part, or wrongly |
 | [1243](bug-1243-keys-in-lzma-and-wrapped-base64.md) | `publish` missed keys in LZMA, Deflate64, wrapped base64 and long Zstandard |
 | [1244](bug-1244-returning-title-had-no-groups.md) | A publish did not return if another title had drawn its groups |
@@ -745,6 +748,9 @@ Each entry says how a bug showed, what caused it, what was tried and what the fi
 | [1267](bug-1267-words-after-a-version.md) | The words after a version were misread both ways |
 | [1268](bug-1268-new-folders-filled-a-card.md) | New folders filled a card after the old game had gone |
 | [1269](bug-1269-moved-game-was-taken-for-its-add-on.md) | A moved game was taken for the add-on in it |
+| [1270](bug-1270-killed-update-needed-more-room.md) | On exFAT, a killed update needed more room than it had begun with |
+| [1271](bug-1271-unreadable-end-of-a-work-file.md) | An unreadable last sector of `PATH.resume` still stopped a download |
+| [1272](bug-1272-cache-failed-beside-a-bad-sector.md) | A bad sector in a short file failed an update once |
 | [1280](bug-1280-watch-changed-the-edges.md) | `watch` changed a gauge on the edges |
 | [1281](bug-1281-alert-missed-a-loss-after-a-seeding.md) | After a seeding, Prometheus could not see a loss |
 | [1282](bug-1282-alert-outlasted-a-seeding-from-the-folder.md) | A `status` just after a seeding left the alert of lost changes on for a day |
