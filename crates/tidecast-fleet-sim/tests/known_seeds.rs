@@ -77,3 +77,10 @@ fn no_ban_of_the_folder_is_lost_as_a_site_is_given_up() {
 fn no_image_serves_on_after_its_leaders_have_died() {
     play(&[9080205, 933]);
 }
+
+/// A known issue. `faults/wakes.rs` has its script.
+#[test]
+#[should_panic(expected = "which is open to a console that was said to be locked out")]
+fn no_image_that_was_cut_off_begins_an_epoch_that_a_banned_console_can_open() {
+    play(&[4201134020]);
+}

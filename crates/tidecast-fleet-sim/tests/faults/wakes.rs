@@ -281,3 +281,31 @@ fn edges_with_slow_disks_serve_with_a_grant_that_their_clones_have_confirmed() {
     fleet.run_for(s(3.0));
     assert!(!fleet.serves(0) || !fleet.is_revoked(0, "friend"), "it refuses the console");
 }
+
+/// A known issue. The images have read the ban from the archive, but their datagrams bear out their old time.
+#[test]
+#[should_panic(expected = "an image begins an epoch from before the ban")]
+fn images_that_meet_after_a_cut_begin_no_epoch_from_before_a_ban() {
+    for seed in 0..20 {
+        let mut fleet = fleet_of(seed, (0..2).map(edge));
+        fleet.run_for(s(23.0));
+        let (unused, images) = (fleet.epoch(0) + 1, [0, 1].map(|index| fleet.image(index)));
+        fleet.isolate(&[0]);
+        fleet.run_for(s(30.0));
+        fleet.network.cuts.clear();
+        fleet.run_for(s(5.0));
+        fleet.confirm(revoke("thief"));
+        let ban = fleet.node(0).chain().head().slot;
+        fleet.run_for(s(20.0));
+        fleet.isolate(&[0]);
+        (0..2).for_each(|index| fleet.restore(index, &images[index], false));
+        fleet.run_for(s(9.0));
+        assert!((0..2).all(|index| fleet.machines[index].lease(fleet.now).is_none()));
+        assert!((0..2).all(|index| fleet.node(index).chain().head().slot >= ban));
+        fleet.network.cuts.clear();
+        let begins = fleet.run_until(s(5.0), |it| {
+            it.machines.iter().filter_map(|m| m.lease(it.now)).any(|it| it.sequence == unused)
+        });
+        assert!(!begins, "an image begins an epoch from before the ban");
+    }
+}
