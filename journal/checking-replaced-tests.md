@@ -93,3 +93,20 @@ Each row that left the known issues has a fix with a test, or a narrower row. Tw
 | The seeded test of verified files | Its 16 seeds keep their draws, and 16 more add failed writes. |
 | An edge that starts as others are rolled back | It may now admit nobody, where it had 2 s. |
 | `tunnel-silences-slow-home.py` | It is back, at the promise's 64 kbit/s. It had 60 when it was deleted. |
+
+## From 705ec013 to 178ba961
+
+A reader who wrote none of it went through the changed tests, the simulation, the manual and the README's known issues. Nothing was run.
+
+| Weaker | What became of it |
+|---|---|
+| Two rows left the README, though bugs 1202 and 1203 remain with a slow archive. | Both are back, narrower, with tests that are expected to fail. |
+| `returning-archive-strands-a-removal.py` had another input. | The old one is back beside it, and showed bug 1232. |
+| The manual gained three exceptions on builds' names, and narrowed the search of bare deflate. | The names are a known issue instead. Whole files are now searched, and the miss inside a pack has a test. |
+| The C library's sweep of memory ended at its new gate of 8 MiB. | It goes to 32 MiB, and is coarser below 8. |
+| A check of the live page was lost, a test of counts took any wrong number, and a test of leases could hang. | All are tightened. |
+| Four new tests passed on any failure or on a second try, or failed for any withdrawn title. | All are tightened. |
+
+The simulation now keeps two more cases out of its draws (bug 1204). The reader agreed that the manual's limits already stated both, and that no edge can tell them from good cases. One fits its limit in substance and not to the letter, since the edges crash 50 ms after the archive goes back. The product would do the same again in both seeds. Each has a planted breach, but nobody counted how many fewer faults are drawn.
+
+These points stand. Bug 1303's two refusals are called a design, and have no row. Bug 1244's test never ran on the old code, and bug 1282's shows its fault only sometimes. CI does not run one form of bug 1245's script. The commits after 178ba961 had no second reader, but for the tightening of those four tests.

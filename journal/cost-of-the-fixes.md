@@ -80,3 +80,14 @@ Of 100,000 fresh seeds from 2701090000, at 067162df, nine failed. [Bug 770](bug-
 None of 100,000 fresh seeds from 2701200000 failed at a9e3a401. After their faults, 951 took over 10 s to settle. The model was made a little stricter about clones afterwards.
 
 The checker then came to [excuse much less](bug-1035-excuses-that-were-left.md), and the seeds to draw more. Two of 100,000 from 3301090000 failed at df660a36, and five of 100,000 from 3401090000 at 928d678d. They are open as bugs [1157](bug-1157-woken-edge-lacks-its-clones-grant.md), [1158](bug-1158-key-kept-by-a-late-leaders-time.md) and [1159](bug-1159-seeds-that-the-stricter-checker-fails.md).
+
+After those were mended or judged again (bugs 1200 to 1204), one of 100,000 from 4101090000 failed at 70b54724, which was bug 1206. One of 100,000 from 4201090000 failed at 178ba961, which is bug 1208. In each sweep, 435 seeds took over 10 s to settle.
+
+## The last fixes
+
+These costs are in their bugs' entries, and were not timed against 0.5.
+
+- An edge that stalls for 1.5 s sends nothing until it has a leader. After two voters of three were paused for 1.6 s, one download took 4.7 s, where it had taken 0.4 s.
+- Channels return up to a second later after a gap in the keys, for each leader that tries.
+- On exFAT through FUSE, an update writes each file twice, and needs the longest file's room once more.
+- `publish`'s search for keys took 8 to 22% more CPU on 450 MB of real files than at 705ec013.

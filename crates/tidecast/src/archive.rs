@@ -5,10 +5,10 @@ use std::path::{Path, PathBuf};
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use sd_notify::NotifyState;
-use tidecast_edge::admin::{Client, Genesis, Seed, Seeded};
+use tidecast_edge::admin::{self, Client, Genesis, Seed, Seeded};
 use tidecast_trust::{ArchiveAddress, ArchiveConfig, EdgeAddress, FleetDir};
 use tidecast_wire::ids::EdgeId;
 use tokio::net::TcpListener;
@@ -115,6 +115,9 @@ impl SeedArchive {
         let (client, began) = (Client::new(&fleet)?, Instant::now());
         while let Some(fault) = unnoticed(&client) {
             if began.elapsed() > EDGES_NOTICE {
+                if let Some(admin::Error::LostBans(..)) = fault.downcast_ref() {
+                    bail!("the archive is seeded, but {fault}");
+                }
                 note!("Warning: {fault}");
                 break;
             }
@@ -125,10 +128,14 @@ impl SeedArchive {
 }
 
 /// Why the running edges are not yet on a new archive and its history, if that is so.
-fn unnoticed(client: &Client) -> Option<String> {
+fn unnoticed(client: &Client) -> Option<anyhow::Error> {
     let status = client.status();
     let has_other_history = || status.can_serve.then(|| client.copy_history().err())?;
-    status.archive_fault.clone().or_else(|| Some(has_other_history()?.to_string()))
+    status
+        .archive_fault
+        .clone()
+        .map(anyhow::Error::msg)
+        .or_else(|| Some(has_other_history()?.into()))
 }
 
 /// Writes a fleet's first entry. A server can't run before its fleet exists, so its folder is made

@@ -3,7 +3,7 @@
 
 1. With edge 2 off and the archive away, withdraw two titles. That exits 3, with the bans in force.
 2. Lose edges 0 and 1, and go on without them from a copy of the folder that lacks the bans.
-3. Run `status` with the folder that has them, rotate the token key, and then repeat the bans one by one.
+3. Run `status` with the folder that has them, rotate the token key, seed the archive, and then repeat the bans one by one.
 
 Expected: each command fails and names the titles, until both are withdrawn again. It must pass.
 """
@@ -34,6 +34,10 @@ def case(lab):
             return True, "status is silent"
     if "token.key is now" not in lab.run("token-key", "rotate", "--fleet", "fleet").text:
         return True, "a rotation is only half made"
+    seeded = lab.run("seed-archive", "--fleet", "fleet")
+    need("has the history" in seeded.text, "the archive was not seeded")
+    if seeded.code == 0 or "the title leaked" not in seeded.text:
+        return True, "a seeding ends well"
     first = withdraw("leaked")
     if first.code != 1 or "the title recalled" not in first.text or "the title leaked" in first.text:
         return True, "the first repeat does not name the ban that is left"
