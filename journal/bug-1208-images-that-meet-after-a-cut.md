@@ -8,6 +8,8 @@
 
 The [manual](../docs/operators/backup.md#limits) says that an image "sends again under the keys that it held". This key had never been used, so the checker does not excuse it, and it was not eased.
 
+**It is no regression.** The script below fails the same way on the code from before the fixes of bugs 1200 to 1207. With two voters, it is a race between their datagrams and the start of a new group.
+
 **Why it is not mended.** No fix was tried. An edge could take no lease from datagrams once the archive has given it entries that its group's value lacks. But a follower that has just lost its leader can be in that state too, so channels would stop in some plain elections.
 
 **Test.** `no_image_that_was_cut_off_begins_an_epoch_that_a_banned_console_can_open` plays the seed, and `images_that_meet_after_a_cut_begin_no_epoch_from_before_a_ban` is a script with no clones. Both are expected to fail.
