@@ -752,6 +752,9 @@ Each entry says how a bug showed, what caused it, what was tried and what the fi
 | [1270](bug-1270-killed-update-needed-more-room.md) | On exFAT, a killed update needed more room than it had begun with |
 | [1271](bug-1271-unreadable-end-of-a-work-file.md) | An unreadable last sector of `PATH.resume` still stopped a download |
 | [1272](bug-1272-cache-failed-beside-a-bad-sector.md) | A bad sector in a short file failed an update once |
+| [1273](bug-1273-game-named-after-its-platform.md) | A game that was named after its platform replaced another |
+| [1274](bug-1274-bookkeeping-was-reserved-twice.md) | An update of many files asked twice for the room of its bookkeeping |
+| [1275](bug-1275-word-added-after-a-date.md) | A word that is added after a date or a count makes an update another game |
 | [1280](bug-1280-watch-changed-the-edges.md) | `watch` changed a gauge on the edges |
 | [1281](bug-1281-alert-missed-a-loss-after-a-seeding.md) | After a seeding, Prometheus could not see a loss |
 | [1282](bug-1282-alert-outlasted-a-seeding-from-the-folder.md) | A `status` just after a seeding left the alert of lost changes on for a day |

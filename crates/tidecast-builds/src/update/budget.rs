@@ -32,6 +32,8 @@ pub struct Budget {
     reserve: u64,
     /// What is needed besides that until the update has begun.
     spare: u64,
+    /// The part of the reserve that its journal and the names of its staged files may have taken by then.
+    spent: u64,
     /// The files, folders and links that are still to be made.
     entries: u64,
     room: Room,
@@ -65,7 +67,8 @@ impl Budget {
             room_to_commit((site, survey), (target, &route.work, is_staged), &reclaim)?;
         let cluster = room.cluster.max(DISK_BLOCK);
         let (entries, bytes) = new_entries(site, survey, (target, &route.work), cluster)?;
-        reserve += bytes + OWN_ENTRIES * DISK_BLOCK;
+        let bookkeeping = (survey.standing.len() + survey.is_kept.len()) as u64 * BOOKKEEPING;
+        reserve += bytes + bookkeeping + OWN_ENTRIES * DISK_BLOCK;
         let spare = SPARE + OWN_ENTRIES * (cluster - DISK_BLOCK);
         if room.moves_by_copy {
             reserve += longest_moved(site, survey, target)?;
@@ -82,7 +85,16 @@ impl Budget {
             }
         }
         let demand = Demand { costs, gains, batch: batch(target.size()) };
-        Ok(Self { reclaim, demand, allowance, reserve, spare, entries, room })
+        Ok(Self {
+            reclaim,
+            demand,
+            allowance,
+            reserve,
+            spare,
+            spent: bookkeeping / 2,
+            entries,
+            room,
+        })
     }
 
     /// When to free old bytes. It fails if the disk is too small even so.
@@ -91,7 +103,8 @@ impl Budget {
         let (reserve, Room { free, entries, .. }) = (self.reserve + spare, self.room);
         let lacking = entries.map_or(0, |free| (self.entries + own_entries).saturating_sub(free));
         let schedule = self.demand.schedule(self.allowance.min(free.saturating_sub(reserve)));
-        match (schedule.peak + reserve).saturating_sub(free) {
+        let spent = if has_begun { self.spent } else { 0 };
+        match (schedule.peak + reserve - spent).saturating_sub(free) {
             0 if lacking == 0 => Ok(schedule),
             0 => {
                 let why = format!("the disk needs {lacking} more inodes");
@@ -164,7 +177,5 @@ fn room_to_commit(
             }
         }
     }
-    copied += moved.min(batch(target.size()).max(PIECE));
-    let items = (survey.standing.len() + survey.is_kept.len()) as u64;
-    Ok(copied + items * BOOKKEEPING)
+    Ok(copied + moved.min(batch(target.size()).max(PIECE)))
 }
