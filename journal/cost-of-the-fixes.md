@@ -37,7 +37,7 @@ They were run a third time on 7778b48a and e51293bf, after the changes to compla
 | | Unicast, % | 0.125, 0.121, 0.125 | 0.131, 0.140, 0.131 |
 | | Longest silence, s | 2.42, 2.30, 2.54 | 2.32, 2.38, 2.43 |
 
-`implosion`, `rotation`, `failover` and `overload` each ran once on 705ec013, two at a time on 16 cores each, with a development build. All exited 0, with p99 stretches of 1.115, 1.389, 1.114 and 3.361. They were not run on 0.5 for comparison.
+`implosion`, `rotation`, `failover` and `overload` each ran once on 705ec013, two at a time on 16 cores each, with a development build. All exited 0, with p99 stretches of 1.115, 1.389, 1.114 and 3.361. They were not run on 0.5 for comparison. After the last changes to leases and epochs, `failover` and `rotation` ran once more at 178ba961, and exited 0 with 1.117 and 1.389.
 
 [Reading a file back at its end](bug-612-early-read-back.md) and [one transaction for a folder](one-transaction-for-a-folder.md) have their own figures.
 
