@@ -17,7 +17,7 @@ use crate::disk::{Disk, Room, Stat};
 use crate::error::{Error, Result, cant};
 use crate::manifest::{Entry, Manifest, PIECE};
 
-/// The room that an entry or a piece takes in folders, two journals and the record.
+/// The room that an entry or a piece takes in folders, two journals and the record, but for its path.
 const BOOKKEEPING: u64 = 160;
 /// The files and folders of an update itself, such as its journal.
 const OWN_ENTRIES: u64 = 16;
@@ -67,8 +67,13 @@ impl Budget {
             room_to_commit((site, survey), (target, &route.work, is_staged), &reclaim)?;
         let cluster = room.cluster.max(DISK_BLOCK);
         let (entries, bytes) = new_entries(site, survey, (target, &route.work), cluster)?;
-        let bookkeeping = (survey.standing.len() + survey.is_kept.len()) as u64 * BOOKKEEPING;
-        reserve += bytes + bookkeeping + OWN_ENTRIES * DISK_BLOCK;
+        // The journal and the record have every path. A folder may be half empty, and grows only in the commit.
+        let paths: u64 = target.entries().map(|it| 2 * it.path.len() as u64).sum();
+        let name = |entry: Entry| entry.path.rsplit('/').next().map_or(0, str::len) as u64;
+        let names: u64 = survey.wrong(target).map(|it| 2 * name(it)).sum();
+        let bookkeeping =
+            (survey.standing.len() + survey.is_kept.len()) as u64 * BOOKKEEPING + paths;
+        reserve += bytes + names + bookkeeping + OWN_ENTRIES * DISK_BLOCK;
         let spare = SPARE + OWN_ENTRIES * (cluster - DISK_BLOCK);
         if room.moves_by_copy {
             reserve += longest_moved(site, survey, target)?;

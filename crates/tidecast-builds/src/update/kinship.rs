@@ -115,8 +115,12 @@ fn said_by(old_names: &Names, new_names: &Names) -> Said {
     if let Some((old, new)) = versioned.as_ref().filter(|(old, new)| old.product == new.product) {
         // What looks like the version may be an engine's, with the game's name after it.
         let mut pairs = old.variant.iter().zip(&new.variant);
-        let has_other_words = pairs.any(|(one, other)| are_other_words(one, other))
-            || has_own_word(old, new) && has_own_word(new, old);
+        let has_other_words = pairs.any(|(one, other)| {
+            // A word that both have, such as a platform, may only have been pushed along by a hotfix's.
+            let is_shared = new.variant.contains(one) || old.variant.contains(other);
+            are_other_words(one, other)
+                || !is_shared && stem(one).zip(stem(other)).is_some_and(|(one, other)| one != other)
+        }) || has_own_word(old, new) && has_own_word(new, old);
         match (old.is_sure && new.is_sure, old.variant == new.variant) {
             (true, true) => return Said::OneBuildLine,
             (true, false) if has_other_words => {}

@@ -206,6 +206,7 @@ fn one_layout_makes_no_versions_of_builds_whose_names_do_not_say_so() {
         ("acme-ue5.3-kestrel", "acme-ue5.3", 4, false),
         ("kestrel-41", "kestrel-41-hdtextures", 4, false),
         ("acme-5.3-kestrel-win64", "acme-5.3-win64-osprey", 4, false),
+        ("acme-5.3-win32", "acme-5.3-osprey-win64", 4, false),
     ] {
         let [first, second] = &with_one_engine(engine);
         let split = |name: &'static str| name.split(|it: char| it.is_ascii_digit()).next();
@@ -251,6 +252,7 @@ fn an_update_is_taken_whatever_follows_its_version() {
         ("kestrel-2027-01-09", "kestrel-2027-01-10-patch1"),
         ("osprey-20270109", "osprey-20270110-g3fa9c1d"),
         ("merlin-41", "merlin-42-fix"),
+        ("kestrel-1.0-win64-release", "kestrel-1.1-hotfix1-win64"),
     ];
     pairs.retain(|(old, new)| {
         let studio = Studio::with_names(&[(old, first), (new, second)], 1, None);
