@@ -769,3 +769,4 @@ Each entry says how a bug showed, what caused it, what was tried and what the fi
 | [1305](bug-1305-builds-that-return-together.md) | Two builds that are published again together don't get their patches back |
 | [1306](bug-1306-what-the-check-for-lapsed-bans-left.md) | What the check for lapsed bans left |
 | [1309](bug-1309-regressions-of-the-last-fixes-to-updates.md) | What the fixes of bugs 1273 and 1274 broke |
+| [1312](bug-1312-test-killed-a-voter-too-soon.md) | A test killed an old voter before a change of voters had ended |

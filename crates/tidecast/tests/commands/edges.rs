@@ -70,8 +70,10 @@ fn a_fleet_from_init_can_have_every_edge_swapped_for_another() {
     let voters_are = |voters: serde_json::Value| {
         wait_for(&format!("the voters to be {voters}"), || {
             let status = work.status();
-            let mut edges = status["edges"].as_array().unwrap().iter();
-            edges.all(|edge| edge["report"]["fleet"]["voters"] == voters)
+            let mut views =
+                status["edges"].as_array().unwrap().iter().map(|it| &it["report"]["fleet"]);
+            // The old voters are needed too, until they have given up their seats.
+            views.all(|view| view["voters"] == voters && view["voter_sets"] == json!([voters]))
                 && status["titles"][0]["held_by"] == voters
         })
     };
