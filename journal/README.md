@@ -728,6 +728,7 @@ Each entry says how a bug showed, what caused it, what was tried and what the fi
 | [1206](bug-1206-offer-dropped-for-a-stale-heartbeat.md) | `continue-without` lost a ban if an edge had just heard a leader |
 | [1207](bug-1207-images-whose-leaders-die.md) | Images whose leaders died in turn served for over 3 s |
 | [1208](bug-1208-images-that-meet-after-a-cut.md) | Images that meet after a cut begin an epoch from before a ban |
+| [1209](bug-1209-counts-that-were-never-saved.md) | Counts whose save was slow or failed were never saved |
 | [1220](bug-1220-waiting-changes-of-voters.md) | An edge dies while a change of voters waits |
 | [1222](bug-1222-offers-and-an-abandoned-archive.md) | What the last changes to offers and moves broke |
 | [1225](bug-1225-status-forgot-a-lapsed-ban.md) | `status` forgot a ban that had lapsed, and exited 0 |

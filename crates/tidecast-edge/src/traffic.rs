@@ -1,9 +1,9 @@
 //! Keeps an edge's totals of bytes and downloads through restarts, so that an upgrade does not wipe `status`'s.
 
-use std::fs;
 use std::path::Path;
 use std::sync::{Arc, LazyLock};
 use std::time::{Duration, UNIX_EPOCH};
+use std::{fs, io};
 
 use tidecast_wire::ids::EdgeId;
 
@@ -52,27 +52,30 @@ pub(crate) async fn keep_saved(data_dir: Arc<Path>, stats: Arc<Stats>) {
     loop {
         tokio::time::sleep(SAVE_EVERY).await;
         for ((name, text), saved) in FILE_NAMES.iter().zip(texts(&stats)).zip(&mut saved) {
-            if text != *saved {
-                replace(&data_dir.join(name), &text).await;
-                *saved = text;
-            }
+            save_if_changed(&data_dir.join(name), text, saved).await;
         }
     }
 }
 
 pub(crate) async fn save(data_dir: &Path, stats: &Stats) {
     for (name, text) in FILE_NAMES.iter().zip(texts(stats)) {
-        replace(&data_dir.join(name), &text).await;
+        let path = data_dir.join(name);
+        // A disk that hangs must not keep the edge from stopping.
+        let _ = tokio::time::timeout(Duration::from_secs(1), replace(&path, &text)).await;
+    }
+}
+
+/// `saved` is what the file holds, so the next call makes up for a write that fails.
+pub(crate) async fn save_if_changed(path: &Path, text: String, saved: &mut String) {
+    if text != *saved && replace(path, &text).await.is_ok() {
+        *saved = text;
     }
 }
 
 /// They are only for show, so nothing is synced, and a disk that fails or hangs is left to other checks.
-pub(crate) async fn replace(path: &Path, text: &str) {
-    let replace = async {
-        tokio::fs::write(path.with_extension("new"), text).await?;
-        tokio::fs::rename(path.with_extension("new"), path).await
-    };
-    let _ = tokio::time::timeout(Duration::from_secs(1), replace).await;
+async fn replace(path: &Path, text: &str) -> io::Result<()> {
+    tokio::fs::write(path.with_extension("new"), text).await?;
+    tokio::fs::rename(path.with_extension("new"), path).await
 }
 
 fn texts(stats: &Stats) -> [String; 3] {
@@ -87,6 +90,17 @@ fn texts(stats: &Stats) -> [String; 3] {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test]
+    async fn counts_that_could_not_be_saved_are_saved_later_though_they_have_not_changed() {
+        let disk = tempfile::tempdir().unwrap();
+        let (folder, mut saved) = (disk.path().join("data"), String::new());
+        let path = folder.join("traffic");
+        save_if_changed(&path, "1 1".into(), &mut saved).await;
+        fs::create_dir(folder).unwrap();
+        save_if_changed(&path, "1 1".into(), &mut saved).await;
+        assert_eq!(fs::read_to_string(path).unwrap(), "1 1");
+    }
 
     #[test]
     fn counts_come_back_only_to_the_edge_that_made_them() {

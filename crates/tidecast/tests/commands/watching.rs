@@ -224,11 +224,23 @@ fn a_removed_edges_counts_outlast_a_power_cut_and_reach_a_new_disk() {
     work.publish("patch", 1000);
     work.run("status --fleet fleet --wait 60s");
     fs::write(work.path("token"), work.run("token --fleet fleet den")).unwrap();
-    work.run(&format!("get --profile {} --token-file token patch -o copy", work.profile_for(2)));
-    let is_counted = || work.status()["titles"][0]["completed"] == 1;
+    let completed_on = |edge| {
+        let log = fs::read_to_string(work.path(&format!("fleet/edge-{edge}/edge.log"))).unwrap();
+        log.lines().filter(|line| line.contains("completed")).count()
+    };
+    // An edge that can't serve for a moment sends the console to another.
+    let (profile, mut downloads) = (work.profile_for(2), 0);
+    wait_for("a download from the edge that will leave", || {
+        downloads += 1;
+        work.run(&format!("get --profile {profile} --token-file token patch -o copy-{downloads}"));
+        wait_for("an edge to log it", || (0..3).map(completed_on).sum::<usize>() >= downloads);
+        completed_on(2) > 0
+    });
+    let is_counted = || work.status()["titles"][0]["completed"] == downloads;
     let is_saved_on = |edge| {
-        let saved = fs::read_to_string(work.path(&format!("fleet/edge-{edge}/data/absent-edges")));
-        saved.is_ok_and(|text| text.contains(r#""completed":1"#))
+        let saved = fs::read(work.path(&format!("fleet/edge-{edge}/data/absent-edges")));
+        let copies = saved.map(|it| serde_json::from_slice::<Value>(&it).unwrap());
+        copies.is_ok_and(|copies| copies["2"]["titles"]["patch"]["completed"] == 1)
     };
     let leaving = up.children()[3];
     wait_for("the others to have its counts", || {

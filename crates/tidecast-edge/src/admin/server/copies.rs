@@ -13,7 +13,7 @@ use tokio::sync::Mutex;
 use super::Server;
 use crate::admin::protocol::Copies;
 use crate::totals::{Newest, Totals, recall_absent};
-use crate::traffic::{SAVE_EVERY, replace};
+use crate::traffic::{SAVE_EVERY, save_if_changed};
 
 const FILE_NAME: &str = "absent-edges";
 
@@ -40,10 +40,7 @@ impl Server {
             }
             let absent = self.copies.of_absent(&self.fleet).await;
             let text = serde_json::to_string(&absent).expect("its keys are names and numbers");
-            if text != saved {
-                replace(&path, &text).await;
-                saved = text;
-            }
+            save_if_changed(&path, text, &mut saved).await;
             tokio::time::sleep(SAVE_EVERY).await;
         }
     }
