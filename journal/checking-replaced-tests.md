@@ -16,7 +16,7 @@ Someone who wrote none of the changes read every test that lost a line between 7
 A second reader then checked the later changes, and what became of those six.
 
 - The repair's bound is back, with room for the kept file and the stored frame. The founder's limit is 3 s. The script now stops its command between looks, and fails its set-up if the list was not cut. It exits 1 with 0.5. That script and the repair's last figure came after the second reading.
-- The seeds' excuse, the founder's double breach and the clock test's `reboot` were [undone later](bug-783-excuses-of-the-fleets-seeds.md).
+- The seeds' excuse, the founder's double breach and the clock test's `reboot` were [undone later](bugs/bug-783-excuses-of-the-fleets-seeds.md).
 - `every_certificate_is_replaced_under_a_download_and_an_edge_that_was_down_follows` failed in CI, as one stutter kept an edge degraded for longer than the download. It now demands full health after the download. The reader found that it accepted any fault meanwhile, so it now accepts only `stuttering`.
 - `updates-of-0.5-finish.py` can't pass with a save lost or a wrong byte. It compares no modes or links, and allows files that 0.5 had half punched.
 
@@ -71,7 +71,7 @@ A reader who wrote none of it went through the changed tests, checkers, models a
 | Two scripts of rollbacks were deleted, for unit tests that could not run on the old code. | Both are back, and must pass. |
 | The fleet's checker took its 2 s and 3 s from the code that it checks. | It has its own limits again, and a ban's wait has an upper bound. |
 | Hidden rollbacks fell from one fault in three to one in seven of the runs with clones. | They are one in three again. |
-| `continue-without` keeps its victims off 9 s longer if there is an offer to make. Once a disk has been harmed, harm to the archive can excuse a ban that a quorum lacks. | Both stand, and [are recorded](bug-1035-excuses-that-were-left.md). |
+| `continue-without` keeps its victims off 9 s longer if there is an offer to make. Once a disk has been harmed, harm to the archive can excuse a ban that a quorum lacks. | Both stand, and [are recorded](bugs/bug-1035-excuses-that-were-left.md). |
 | The excuse for a silence moved from seed 37 to two others, unrecorded, and only one was checked. | Only 1222 is excused, and 37 must pass. Nobody has shown that the silence of 1222 is old. |
 | The audit began to accept exit code 3, and its first drill then checked nothing of such a ban. | Both drills hold that ban to be in force, with planted breaches. |
 | Five new tests of known issues could fail for another reason: a header's renewal, a late relay, a repeater's rate, another studio's file, and a thread with no memory. | Each now checks its set-up or the kind of its failure first. |

@@ -6,7 +6,7 @@ A reading of 0.5's documents found 19 contradictions, and eight statements that 
 | | Subject | Outcome |
 |---|---|---|
 | 1 | Channels with no majority | Mended before. They stop after 2 s on every page. |
-| 2 | What an edge that is out of CPU refuses first | [The product was mended](bug-910-joins-were-refused-last.md), and now refuses first joins with no `max_members`. |
+| 2 | What an edge that is out of CPU refuses first | [The product was mended](bugs/bug-910-joins-were-refused-last.md), and now refuses first joins with no `max_members`. |
 | 3 | Members whose edges have no time for passes | The exception is gone from the manual, and the promise stands. An edge that seldom runs now sends keys ahead. |
 | 4 | Policers and videos | The product falls short. Both are in the README's known issues with tests, and the changelog now points there. |
 | 5 | A revoked certificate's downloads | The product was mended before, and ends them, as `--help` says. |

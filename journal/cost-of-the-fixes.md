@@ -39,7 +39,7 @@ They were run a third time on 7778b48a and e51293bf, after the changes to compla
 
 `implosion`, `rotation`, `failover` and `overload` each ran once on 705ec013, two at a time on 16 cores each, with a development build. All exited 0, with p99 stretches of 1.115, 1.389, 1.114 and 3.361. They were not run on 0.5 for comparison. After the last changes to leases and epochs, `failover` and `rotation` ran once more at 178ba961, and exited 0 with 1.117 and 1.389.
 
-[Reading a file back at its end](bug-612-early-read-back.md) and [one transaction for a folder](one-transaction-for-a-folder.md) have their own figures.
+[Reading a file back at its end](bugs/bug-612-early-read-back.md) and [one transaction for a folder](one-transaction-for-a-folder.md) have their own figures.
 
 ## A release morning
 
@@ -70,7 +70,7 @@ These are seconds for `get` on 7778b48a and 477092c9, alternately, from one edge
 
 ## The fleet's seeds
 
-Of 100,000 fresh seeds from 2701090000, at 067162df, nine failed. [Bug 770](bug-770-founder-ignored-a-removed-edge.md) mended the second kind. For [the first](bug-720-commands-with-no-order.md) the model was eased, and the behaviour is an open bug.
+Of 100,000 fresh seeds from 2701090000, at 067162df, nine failed. [Bug 770](bugs/bug-770-founder-ignored-a-removed-edge.md) mended the second kind. For [the first](bugs/bug-720-commands-with-no-order.md) the model was eased, and the behaviour is an open bug.
 
 | Breach | Seeds |
 |---|---|
@@ -79,7 +79,7 @@ Of 100,000 fresh seeds from 2701090000, at 067162df, nine failed. [Bug 770](bug-
 
 None of 100,000 fresh seeds from 2701200000 failed at a9e3a401. After their faults, 951 took over 10 s to settle. The model was made a little stricter about clones afterwards.
 
-The checker then came to [excuse much less](bug-1035-excuses-that-were-left.md), and the seeds to draw more. Two of 100,000 from 3301090000 failed at df660a36, and five of 100,000 from 3401090000 at 928d678d. They are open as bugs [1157](bug-1157-woken-edge-lacks-its-clones-grant.md), [1158](bug-1158-key-kept-by-a-late-leaders-time.md) and [1159](bug-1159-seeds-that-the-stricter-checker-fails.md).
+The checker then came to [excuse much less](bugs/bug-1035-excuses-that-were-left.md), and the seeds to draw more. Two of 100,000 from 3301090000 failed at df660a36, and five of 100,000 from 3401090000 at 928d678d. They are open as bugs [1157](bugs/bug-1157-woken-edge-lacks-its-clones-grant.md), [1158](bugs/bug-1158-key-kept-by-a-late-leaders-time.md) and [1159](bugs/bug-1159-seeds-that-the-stricter-checker-fails.md).
 
 After those were mended or judged again (bugs 1200 to 1204), one of 100,000 from 4101090000 failed at 70b54724, which was bug 1206. One of 100,000 from 4201090000 failed at 178ba961, which is bug 1208. In each sweep, 435 seeds took over 10 s to settle.
 

@@ -129,7 +129,7 @@ with two at a time on each core in a release build, and 14 to 38% in 30 of 30 wi
 relay for a slow one, though no log was kept that shows it. The test now takes four of the cores that labs share out, and its bounds are the same.
 
 Logs now show it. With three labs on each core, every run had 9 to 24 verdicts of slowness, and downloads took over twice their time. A console is meant to leave a relay that gives it under half of the slowest line.
-The first fix of [bug 300](bug-300-late-relay-idles-its-port.md) does not help: over 12 runs each, the edges sent 11 to 29% (mean 18%) without it, and 15 to 30% (mean 23%) with it. The second was not tried here.
+The first fix of [bug 300](bugs/bug-300-late-relay-idles-its-port.md) does not help: over 12 runs each, the edges sent 11 to 29% (mean 18%) without it, and 15 to 30% (mean 23%) with it. The second was not tried here.
 
 ## A disk that stays busy
 

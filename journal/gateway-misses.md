@@ -3,7 +3,7 @@
 ## The problem
 
 A cache asks for one slice at a time, has no connection open in between, and cuts its client off at the first 503. In a full store, the gateway had to refuse either the cache's next slice or the title that wanted its room.
-So `slices.rs` predicted from sizes and timers whether a cache would return ([500](bug-500-paused-cache-lost-its-title.md)). Two known issues were cases in which it predicted wrongly.
+So `slices.rs` predicted from sizes and timers whether a cache would return ([500](bugs/bug-500-paused-cache-lost-its-title.md)). Two known issues were cases in which it predicted wrongly.
 
 ## The design
 

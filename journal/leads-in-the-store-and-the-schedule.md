@@ -13,5 +13,5 @@ a 40 MB title came wholly by multicast in 7.5 s, and `revoke` worked. So this co
 
 ## Keys that are committed at 5 s
 
-A tester's script needs a log entry between 4 and 5.5 s into an epoch, to choose which edge is elected. Since [bug 18](bug-18-revoke-is-late-through-an-election.md), keys are committed at 6 s, so its set-up depends on chance.
+A tester's script needs a log entry between 4 and 5.5 s into an epoch, to choose which edge is elected. Since [bug 18](bugs/bug-18-revoke-is-late-through-an-election.md), keys are committed at 6 s, so its set-up depends on chance.
 Committing at 5 s and giving the key out at 6 s would lose the slack: an edge that is cut off in between has the key and not the revocation. Committing at 5.5 s would halve it. We left the schedule alone.

@@ -27,7 +27,7 @@ One case inside the definition is left. A console probes each of 24 edges once i
 
 ## The slow tunnel
 
-[An earlier attempt](bug-480-refusals-wait-in-a-tunnel.md) narrowed every tunnel's window, which slowed homes that upload. `ss` on the edge showed two states on a line of 60 kbit/s.
+[An earlier attempt](bugs/bug-480-refusals-wait-in-a-tunnel.md) narrowed every tunnel's window, which slowed homes that upload. `ss` on the edge showed two states on a line of 60 kbit/s.
 In one, TCP knew the line's rate, and held 60 to 170 kB that it had not sent. In the other, BBR took the token bucket's burst for a rate of 400 Mbit/s, and repeated a third of its bytes.
 An upload causes neither, so TCP's own counters tell a full line from a long round trip.
 

@@ -53,22 +53,22 @@ renamed call, add an assertion, or move a test to another file as it was. These 
 
 | Test | Was the old one wrong? | Is its successor as strict? |
 |---|---|---|
-| `a_large_file_is_checked_at_the_end_however_it_was_changed` | Yes. It demanded the skipped read of [bug 41](bug-41-cut-and-regrown-file-verified.md) | Yes, with a seventh change. Two cuts cost one block more, because the last block is now written before them, and the counts are still exact |
-| `a_second_hotfix_costs_only_the_spans_that_either_changed` | Yes. It allowed for the loss of [bug 50](bug-50-hotfix-takes-whole-title.md) | Stricter, by 468 rows |
-| `edges_that_recover_together_share_the_highest_fence` | Yes. A fixed fence is the cause of [bug 1](bug-1-two-histories-share-entry-ids.md) | Yes. Sharing, keeping an elected vote and a later recovery are all still asserted |
-| `an_old_log_is_held_however_new_its_file_looks` | Yes. It trusted a file's time, which is [bug 5](bug-5-rollback-of-whole-machines.md) | **It was not.** No test was left of an upgrade in place that is not held. `an_upgrade_in_place_is_not_held_within_max_outage` now opens a fleet of 0.3 as the upgrade steps say |
+| `a_large_file_is_checked_at_the_end_however_it_was_changed` | Yes. It demanded the skipped read of [bug 41](bugs/bug-41-cut-and-regrown-file-verified.md) | Yes, with a seventh change. Two cuts cost one block more, because the last block is now written before them, and the counts are still exact |
+| `a_second_hotfix_costs_only_the_spans_that_either_changed` | Yes. It allowed for the loss of [bug 50](bugs/bug-50-hotfix-takes-whole-title.md) | Stricter, by 468 rows |
+| `edges_that_recover_together_share_the_highest_fence` | Yes. A fixed fence is the cause of [bug 1](bugs/bug-1-two-histories-share-entry-ids.md) | Yes. Sharing, keeping an elected vote and a later recovery are all still asserted |
+| `an_old_log_is_held_however_new_its_file_looks` | Yes. It trusted a file's time, which is [bug 5](bugs/bug-5-rollback-of-whole-machines.md) | **It was not.** No test was left of an upgrade in place that is not held. `an_upgrade_in_place_is_not_held_within_max_outage` now opens a fleet of 0.3 as the upgrade steps say |
 | `only_a_true_receipt_for_a_lost_change_holds_a_fleet_and_only_once` | Its set-up was a rollback that the edges now notice | Yes. It sets `max_outage`, and its assertions are unchanged |
-| `revoking_returns_once_the_last_epoch_that_a_console_can_know_is_in_use` | Yes. Epochs that start at 1 are [bug 19](bug-19-refounded-fleet-repeats-epoch-numbers.md) | Yes. The same numbers are counted from the first |
+| `revoking_returns_once_the_last_epoch_that_a_console_can_know_is_in_use` | Yes. Epochs that start at 1 are [bug 19](bugs/bug-19-refounded-fleet-repeats-epoch-numbers.md) | Yes. The same numbers are counted from the first |
 | `retries_add_nothing_to_the_log` | It named a command that is no longer sent | Yes. It demands exactly one entry, so it can't pass by matching none |
 | `an_object_is_lost_only_once_every_edge_has_kept_saying_that_it_lacks_a_block` | Yes. It demanded `Lost` while an edge that had the block was away | Yes, with the same 3 s |
 | `a_full_fleet_is_asked_with_probes_alone_every_few_seconds` | Yes. It demanded rests longer than the edge had named | As exact, but **it allows more load**: 22 to 27 probes a minute from each queued console, where it was 9 to 15. That is the fix's cost |
 | `checks_are_rare_but_for_one_on_either_side_of_the_release` | Its last check left too little of the 10 s | Yes. It has the same five checks, and the last comes 2 s sooner |
-| `the_identities_that_login_services_give_are_taken` | Yes, by the manual's rule. See [bug 32](bug-32-rounded-numbers.md) | It refuses more. But the pair that it lost guarded true lists: one of 300 numbers of 17 digits is now refused 95 times in 100, and `--literal` then turns off the other doubts too |
+| `the_identities_that_login_services_give_are_taken` | Yes, by the manual's rule. See [bug 32](bugs/bug-32-rounded-numbers.md) | It refuses more. But the pair that it lost guarded true lists: one of 300 numbers of 17 digits is now refused 95 times in 100, and `--literal` then turns off the other doubts too |
 | `a_url_that_cannot_be_relied_on_leaves_no_title` | Yes. It let `--unchecked` take a kept copy for the URL's present bytes | Yes. The kept file must now publish with the right hash, and a body that breaks off is refused even at the expected size |
 | `hosts_count_as_healthy_by_their_load_and_never_by_their_results` | Yes. It blamed the product on a host at 99% | It demands the same broken promise, with exit 2 for 1. The audit fails a void run, and a new test holds exit 1 at 90% and for wrong bytes |
 | `a_clients_pause_and_its_limit_reach_the_line` | Yes. It meant 15 s, and could run for 100 | The time, the rate and the bound of 30 MB are the same. It no longer shows that the client gets 6 MB. `a_client_with_a_limit_gets_channels_at_that_limit` shows that the line is still used |
 | `expiry_ends_a_consoles_keys_and_a_renewal_brings_them_back` | Yes. The event also comes when a held key is given to a new layer | For the lockout, yes: any key of a later epoch fails it. A key of a held epoch that an edge sent after its refusal would now pass |
-| `members_that_do_not_report_get_the_key_once_spread_over_seconds_and_5_s_early` | **No** | **No.** It was 6 s. Keys are committed 1 s later for [bug 18](bug-18-revoke-is-late-through-an-election.md), and unasked keys moved with them to keep `choked-edges` within its bound. A console has 1 s less to find another edge, and the product fails the old test |
+| `members_that_do_not_report_get_the_key_once_spread_over_seconds_and_5_s_early` | **No** | **No.** It was 6 s. Keys are committed 1 s later for [bug 18](bugs/bug-18-revoke-is-late-through-an-election.md), and unasked keys moved with them to keep `choked-edges` within its bound. A console has 1 s less to find another edge, and the product fails the old test |
 | `a_new_key_comes_with_the_first_report_after_its_commit_and_only_once` | Its commit was at 5 s, and is at 6 | Yes, to the same 10 ms |
 | The edge's `full_status` | It could return just after an election | It waits for more, and no assertion changed |
 | `restore_without_1_and_2` | No. It was widened to a fleet that only shrank | It was not: it asked the restored edge, where it had asked a new one. It now asks every edge |
@@ -81,4 +81,4 @@ renamed call, add an assertion, or move a test to another file as it was. These 
 | `a_whole_copy_stays_if_the_log_may_have_lost_its_publish` | The log now says which withdrawals are in doubt | Yes, and it adds a restart |
 
 The simulation's old trials draw what they drew, since the new troubles have generators of their own. Its check of silence has one new excuse, for a title that waits for its turn and wants no range, which no old trial plays.
-The fault tests that were changed before this round are in [bug 94](bug-94-changed-fault-tests.md).
+The fault tests that were changed before this round are in [bug 94](bugs/bug-94-changed-fault-tests.md).

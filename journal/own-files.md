@@ -4,7 +4,7 @@
 
 A storage with no scratch path keeps its rows in a folder that all of a user's downloads share. Version 0.4 deleted paused titles' rows there when another title seemed to lack room.
 It was never told how much that title lacked, nor on which disk, so `scratch/temporary.rs` had three tiers of guesses, and remembered one in a file's sticky bit
-([460](bug-460-rows-go-on-a-guess.md), [461](bug-461-resume-finds-its-rows-locked.md)). Two scripts showed what was still wrong:
+([460](bugs/bug-460-rows-go-on-a-guess.md), [461](bugs/bug-461-resume-finds-its-rows-locked.md)). Two scripts showed what was still wrong:
 
 - A title of 180 MB that could not fit cost a paused title all of its 30 MB.
 - A storage that reserves 40 MB at its first write failed in every run, with 55 MB for it and its own rows.

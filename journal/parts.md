@@ -81,7 +81,7 @@ Ten channels changed the random draws of the simulation's seeds, and five of the
 
 | Seed | Fault | Mend |
 |---|---|---|
-| `recovery` 2657 | The one live edge of three got three probes in 7 s, through 30% loss | An unanswered search probes six times a second in the last 2.75 s. Seed 2126 passes too. It does nothing for bursts: the same 5 of 100 seeds of `deaths` fail, as in [bug 63](bug-63-loss-as-edges-die.md) |
+| `recovery` 2657 | The one live edge of three got three probes in 7 s, through 30% loss | An unanswered search probes six times a second in the last 2.75 s. Seed 2126 passes too. It does nothing for bursts: the same 5 of 100 seeds of `deaths` fail, as in [bug 63](bugs/bug-63-loss-as-edges-die.md) |
 | `recovery` 21170 | The breaker cut a console to a quarter, for what its own slow leaves crowded out | It allows for those |
 | The same, later | A climb after a jam found two thirds of the line, and did not probe for 10 s | It probes after 2.8 s if the line seems slower than before |
 | `recovery` 10 | A console that got its whole line took a short queue for a rival | It doesn't while the whole line arrives |

@@ -16,7 +16,7 @@ That is why a power cut costs more on a slow disk: the pool's 56 MiB, and 1 MiB 
 
 | Option | Outcome |
 |---|---|
-| A whole pass at the end, as [bug 41](bug-41-cut-and-regrown-file-verified.md) decided | A hard disk spends 11 s on each GB, with the line idle |
+| A whole pass at the end, as [bug 41](bugs/bug-41-cut-and-regrown-file-verified.md) decided | A hard disk spends 11 s on each GB, with the line idle |
 | No read-back | A lost write gives a wrong file that is called verified. Only [the gateway](gateway-copy.md) does without, as it checks every read |
 | Overlap it, and infer from inotify and holes that nobody else wrote | That was bug 41 |
 | **Overlap it under a write lease** (a0688eb5) | Built. Linux breaks the lease at any other `open` or `truncate`, and refuses it while the file is open or mapped elsewhere. A broken lease voids every check |

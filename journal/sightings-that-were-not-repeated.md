@@ -10,4 +10,4 @@ Testers saw each of these once, or only by reading, and had no time to repeat it
 | Publishing | A studio's publish across a wipe of the edges said that there was no working majority, though there was. | It was not traced. |
 | Publishing | Text that is dense in `"kty"` slows the search for keys to about 9 s for each MB. | It was measured once, at 705ec013. |
 | Upgrades | `status --wait` stalled on a relay while edges of 0.5 still ran. | It came only in runs in which a build could not be published again. |
-| Alerts | No alert fires for [a ban that has lapsed](bug-1225-status-forgot-a-lapsed-ban.md). | This was read from the code. `status` and `watch` name it. |
+| Alerts | No alert fires for [a ban that has lapsed](bugs/bug-1225-status-forgot-a-lapsed-ban.md). | This was read from the code. `status` and `watch` name it. |

@@ -4,7 +4,7 @@
 
 A gateway read every token from one file, into one pool of up to 1,024 that all its titles shared. To keep the pool small, it guessed from unverified claims which token renewed which.
 An edge ended the connection when it refused a renewal, and did not say which token it meant. Each fix refined a guess
-([501](bug-501-refused-renewal-was-never-shown-again.md), [502](bug-502-escaped-title-dropped-a-wide-token.md), [505](bug-505-early-renewal-doubled-the-questions.md)), and three known issues were left:
+([501](bugs/bug-501-refused-renewal-was-never-shown-again.md), [502](bugs/bug-502-escaped-title-dropped-a-wide-token.md), [505](bugs/bug-505-early-renewal-doubled-the-questions.md)), and three known issues were left:
 two in which a good token was dropped, and one in which a renewal for a revoked identity ended a download.
 
 ## The design

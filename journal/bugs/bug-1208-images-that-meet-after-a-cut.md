@@ -6,7 +6,7 @@
 
 **Cause.** A quorum's datagrams renew a lease with no read, so that channels flow through an election. The images agreed on their old time, and had seen no stall, so the rule of [bug 1200](bug-1200-old-keys-as-paused-edges-wake.md) did not apply. They had read the later entries from the archive, but those were of their own group, and entries carry no epochs. No epoch was withheld at either image.
 
-The [manual](../docs/operators/backup.md#limits) says that an image "sends again under the keys that it held". This key had never been used, so the checker does not excuse it, and it was not eased.
+The [manual](../../docs/operators/backup.md#limits) says that an image "sends again under the keys that it held". This key had never been used, so the checker does not excuse it, and it was not eased.
 
 **It is no regression.** The script below fails the same way on the code from before the fixes of bugs 1200 to 1207. With two voters, it is a race between their datagrams and the start of a new group.
 

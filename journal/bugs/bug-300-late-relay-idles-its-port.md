@@ -1,6 +1,6 @@
 # Bug 300: A relay that ran late left its port idle, and the plan was five times too low
 
-Found when `tidecast plan` was [checked against the lab](planning.md). It was part of bug 85. **Three causes are fixed, and a rare form is still open.**
+Found when `tidecast plan` was [checked against the lab](../planning.md). It was part of bug 85. **Three causes are fixed, and a rare form is still open.**
 
 **How it showed.** In some runs of `plan-relays`, homes left their relays and filled the backbone. The places were blamed, but a relay's 54 homes fit in its 55. On seed 7 the backbone's peak was 5.6 Mbit/s when the lab had CPU,
 and 26 when it shared two cores with another lab and a build. All who left had judged their relay slow.

@@ -29,7 +29,7 @@ Each row is one run, and the changes were not measured apart. Holds ended within
 **Wrong guesses.** We first blamed the sweep alone. Sending keys with every hold, in an outage too, raised the simulation's load on a choked edge from 1.72 times the usual to 1.93, so only a swamped shard does that.
 
 **Members that were never at fault.** Even with all that, 163 stand-ins were dropped after a release. One whose join was answered late did not report for 25 s, which no console does. With that mended, none was. This probably
-explains the 57 of [edge-cpu.md](edge-cpu.md), which was not run again.
+explains the 57 of [edge-cpu.md](../edge-cpu.md), which was not run again.
 
 **Cost.** On a swamped edge, a lost packet is repeated only after the next hold is acknowledged, which takes up to about 10 s.
 

@@ -30,7 +30,7 @@ The first bounds were over 95% full and under 0.3% dropped. These are seconds 1 
 | The four with a queue | 96.4 to 97.7% | 1.5 to 2.4% |
 | The two policers | 86.2 and 86.9% | 8.3 and 9.8% |
 
-The policers are worse than the 91% and 4.8% that [loosened tests](loosened-tests.md) has for 6f33b02. Nothing tested the start, so nobody saw that. Whether a commit or the choice of seconds made the difference was not traced.
+The policers are worse than the 91% and 4.8% that [loosened tests](../loosened-tests.md) has for 6f33b02. Nothing tested the start, so nobody saw that. Whether a commit or the choice of seconds made the difference was not traced.
 The test holds the lines with a queue to the first bound of 95%, and bounds each breach from above so that it can't grow unseen.
 
 ## What is not back
@@ -48,7 +48,7 @@ The sweep of `mixed` had one breach of another kind. In seed 400, a console that
 ## A second reading of the tests that 0.3 had
 
 Another reader, who had written none of them, compared the commands', the fleet's, the sender's and the report's tests with 492cd5f's, and looked for every test name of that commit. Nine names are gone, and each has a successor.
-[The first reading](loosened-tests.md#in-the-round-of-fixes-for-04) holds, but for the upgrade of 0.2.
+[The first reading](../loosened-tests.md#in-the-round-of-fixes-for-04) holds, but for the upgrade of 0.2.
 
 | Test of 0.3 | Is its successor as strict? |
 |---|---|

@@ -1,6 +1,6 @@
 # Bug 919: three busy homes cut a healthy backbone
 
-**Found by** the [table of stretch](fair-starts.md). It was a known issue.
+**Found by** the [table of stretch](../fair-starts.md). It was a known issue.
 
 **How it showed.** The edges cut a link of 1 Gbit/s to 31 Mbit/s, and a console left its home's other download 4% of the line.
 

@@ -2,7 +2,7 @@
 
 **It is still open.**
 
-**Found by** the measurements of [disks](disk-tables.md).
+**Found by** the measurements of [disks](../disk-tables.md).
 
 **How it shows.** `get` of 1,100 MiB at 400 Mbit/s to a modelled hard disk peaked at 152 MiB.
 

@@ -11,7 +11,7 @@
 **The first** had been taken for a lost refusal, since its response stood still at 1.3 MB. That is only the length of a response's first trial, after which it drips until channels have brought the title. In the failure, the twin did take the download over, within a second of the expiry.
 A plain download with no expiry and no twin stood at 1.37 MB in 2 of 20 runs under that load. It got about a tenth of its rate by any route for a minute, so curl's 90 s ran out. The other 18 took 61 to 77 s.
 
-**The second** fits [the earlier finding](steady-homes.md), that a relay goes on fetching what its consoles wait for while a slow decode runs. This run had no log that shows it. To stop that would send those consoles to the edges, which costs the backbone more.
+**The second** fits [the earlier finding](../steady-homes.md), that a relay goes on fetching what its consoles wait for while a slow decode runs. This run had no log that shows it. To stop that would send those consoles to the edges, which costs the backbone more.
 
 **The third** is the rest of [bug 300](bug-300-late-relay-idles-its-port.md). With its relay stopped for 200 ms in every 250, a crowd took 65 to 81% of its bytes from the edges, in 7 runs. A console can't tell such a relay from one that is too small, which it is meant to leave. No fix was built.
 

@@ -1,6 +1,6 @@
 # Bug 916: a member with only a key pass could not finish in a full fleet
 
-**Found by** the design of [key passes](key-passes.md), which listed it as left over.
+**Found by** the design of [key passes](../key-passes.md), which listed it as left over.
 
 **How it showed.** In the simulation, 4 of 12 members lost their edges before they had asked for the hash list. They gathered every row, and could prove none until the fleet had a place.
 Six of 12 waited in the same way for a generation that they had left to unicast.

@@ -10,7 +10,7 @@ And a lead of 15 s with an epoch of 10 s left no time at all for the command to 
 **Fix.** Before every epoch, the leader waits up to 2 s until no edge that is up has a revocation queued. So an election no longer counts towards the lockout. Keys are committed 14 s early, which leaves 1 s for the command to reach an edge.
 
 **Tried and dropped.** A lead of 13 s. A console calls its key overdue at a fixed time before the switch, and that then comes too soon after the commit. In the simulation of edges that hear only half their members, the consoles sent 1.95 times their
-usual packets, against a bound of 1.75, and 1.81 times with the key overdue at 7 s. A lead of 14 s gave 1.83, until the keys that are sent unasked were also moved 1 s later, which gave 1.72. The same move for a lead of 13 s would make the key overdue at 6 s, and leave too little of the [5 s and more](early-keys.md) that a console needs to find another edge.
+usual packets, against a bound of 1.75, and 1.81 times with the key overdue at 7 s. A lead of 14 s gave 1.83, until the keys that are sent unasked were also moved 1 s later, which gave 1.72. The same move for a lead of 13 s would make the key overdue at 6 s, and leave too little of the [5 s and more](../early-keys.md) that a console needs to find another edge.
 
 The tester's script freezes the leader by the old schedule, and so passed at once for the wrong reason. It was run again with the new schedule, and with freezes 0.05 to 0.4 s before the commit. In seven tries on cores with no idle time, `revoke` took at most 14.3 s and the lockout 24.1 s.
 A second reader moved the script to the new schedule, with eight freezes and kills from 2.8 s before the commit to 0.1 s after it, and got at most 14.2 and 24.0 s.

@@ -1,6 +1,6 @@
 # Bug 480: on a slow line, refusals wait in the tunnel for over 10 s
 
-Found on the real programs, when the control of [bug 303's](bug-303-slow-line-keeps-changing-source.md) script was given a title with blocks of 256 KiB. A first fix was made and undone, and [a later one](live-connections.md#the-slow-tunnel) holds.
+Found on the real programs, when the control of [bug 303's](bug-303-slow-line-keeps-changing-source.md) script was given a title with blocks of 256 KiB. A first fix was made and undone, and [a later one](../live-connections.md#the-slow-tunnel) holds.
 
 **How it showed.** Homes with 60 to 150 kbit/s that block UDP had neither a block nor a refusal for up to 19.7 s. There was no relay. With one, it happened at 300 kbit/s too. By UDP, such homes were silent for 7.2 s at most.
 

@@ -1,6 +1,6 @@
 # Bug 1124: a link's only sender that missed it read as healthy
 
-**Found by** the author of [the rule that blames it](true-status.md#the-only-sender-below-a-link).
+**Found by** the author of [the rule that blames it](../true-status.md#the-only-sender-below-a-link).
 
 **How it showed.** Thirty consoles below a link heard nothing. Spread over three edges, they raised no fault.
 

@@ -12,7 +12,7 @@ The earlier commit also mends a tester's script, which cuts an edge off 4 to 5.5
 
 **Cost.** `revoke` took up to 14.9 s and the lockout 24.7 s in eight freezes and kills of the leader, where they had taken 14.2 and 24.0 s. A command that needs over 0.15 s to reach an edge can now pass 15 s.
 The tester of the fix measured 15.4 s from 60 ms away. That is a known issue, which `a_revocation_from_afar_still_takes_over_15_s` shows.
-The [2 s check of the lease](waking-with-stopped-clocks.md) does not close it. `revoke` could skip an epoch that is committed and not yet handed out, but only if no edge can hand it out later. An edge that has that epoch, misses the ban
+The [2 s check of the lease](../waking-with-stopped-clocks.md) does not close it. `revoke` could skip an epoch that is committed and not yet handed out, but only if no edge can hand it out later. An edge that has that epoch, misses the ban
 and still hears its peers' clocks keeps its lease, and gives its members their keys. So the command would have to hear from every edge, dead ones too.
 A frozen sender's deadline is 400 ms, where it was 500, to stay within 25 s. Some members report a little sooner, which was not measured.
 

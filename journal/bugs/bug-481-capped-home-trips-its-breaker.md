@@ -9,6 +9,6 @@ So one ping that is lost or late trips it, and unicast stops. Rate control then 
 
 In seed 9600186 the title has several layers, and the breaker trips while the console holds more than the cap passes. Its two runs with a trip took 9 s longer than the one without.
 
-**Fix.** The breaker must trip that fast on a link that really has collapsed, as [bug 382](bug-382-collapsed-links.md) shows. So a console that gets under 15% of its layers now [leaves them all](leaving-multicast.md) for unicast, and the breaker has nothing to judge.
+**Fix.** The breaker must trip that fast on a link that really has collapsed, as [bug 382](bug-382-collapsed-links.md) shows. So a console that gets under 15% of its layers now [leaves them all](../leaving-multicast.md) for unicast, and the breaker has nothing to judge.
 
 **Test.** `a_home_that_caps_multicast_under_one_layer_keeps_its_unicast`: none of 100 such homes takes over 32 s.

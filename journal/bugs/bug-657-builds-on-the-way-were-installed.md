@@ -6,7 +6,7 @@
 
 **Cause.** One update was committed as several.
 
-**Fix.** A route is one transaction, and a build on the way exists only as staged pieces. See [the entry on the design](one-transaction-for-a-folder.md). The first version forgot the pieces that an earlier patch makes and the last leaves alone, and fetched them from the full title. The old test of crashes caught that, as it counts the bytes fetched.
+**Fix.** A route is one transaction, and a build on the way exists only as staged pieces. See [the entry on the design](../one-transaction-for-a-folder.md). The first version forgot the pieces that an earlier patch makes and the last leaves alone, and fetched them from the full title. The old test of crashes caught that, as it counts the bytes fetched.
 
 **Cost.** All patches need room at once, and all their manifests are in memory. Those carried pieces are copied once more.
 

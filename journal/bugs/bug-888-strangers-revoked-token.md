@@ -1,6 +1,6 @@
 # Bug 888: another identity's revoked token ended a download
 
-**Found by** the author of [an earlier fix](whose-token.md#a-revocation-that-was-hidden), as its price, and shown by the tester of known bugs.
+**Found by** the author of [an earlier fix](../whose-token.md#a-revocation-that-was-hidden), as its price, and shown by the tester of known bugs.
 
 **How it showed.** A download that waited for a new token ended as revoked once it was given another account's.
 

@@ -1,6 +1,6 @@
 # Bug 783: the fleet's tests excused more than the manual does
 
-**Found by** [a second reader](checking-replaced-tests.md) of the tests that had changed.
+**Found by** [a second reader](../checking-replaced-tests.md) of the tests that had changed.
 
 **How it showed.** A breach of any of these kinds would have passed. Each excuse had been added when a run failed, and was wider than its cause.
 

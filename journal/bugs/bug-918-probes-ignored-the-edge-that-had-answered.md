@@ -12,7 +12,7 @@ This is [bug 63](bug-63-loss-as-edges-die.md). It is rarer, and **not mended**.
 
 **Cost.** No more probes are sent. If that edge has died too, a round of the others takes twice as long.
 
-**What no design can do.** We also traced the two silences that [bug 911](bug-911-lone-edge-is-found-late.md) and [a later check](checking-replaced-tests.md) left. In one, the line dropped 19 answers in a row.
+**What no design can do.** We also traced the two silences that [bug 911](bug-911-lone-edge-is-found-late.md) and [a later check](../checking-replaced-tests.md) left. In one, the line dropped 19 answers in a row.
 In the other it dropped six of seven probes or their answers, and we did not see where the seventh went. More probes make such runs rarer, and none rules them out.
 
 **Tests.** `heavy_loss_just_as_edges_die_silences_no_console` is new, and is expected to fail. `on_a_lossy_line_the_edge_that_last_answered_gets_half_of_the_probes` shows the change.

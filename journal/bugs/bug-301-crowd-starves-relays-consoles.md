@@ -1,6 +1,6 @@
 # Bug 301: A crowd that dialled a busy relay starved its consoles
 
-Found when [a crowd that loses its relay](relays.md#a-crowd-that-loses-its-relay) was measured. It was part of bug 87.
+Found when [a crowd that loses its relay](../relays.md#a-crowd-that-loses-its-relay) was measured. It was part of bug 87.
 
 **How it showed.** A relay with about a tenth of a core sent 20 consoles 190 Mbit/s by QUIC. When 12,000 stand-ins dialled it, that fell to 92 to 149 Mbit/s for all of the 12 s that were watched, and the edge sent 52 MB.
 

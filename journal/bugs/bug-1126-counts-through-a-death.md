@@ -1,6 +1,6 @@
 # Bug 1126: bytes and completions were left out or counted twice when an edge died or paused
 
-**Found by** the tests of [the live page](watching-a-release.md#bytes-that-die-with-an-edge). [Bug 843](bug-843-counts-die-with-an-edge.md) left it open.
+**Found by** the tests of [the live page](../watching-a-release.md#bytes-that-die-with-an-edge). [Bug 843](bug-843-counts-die-with-an-edge.md) left it open.
 
 **How it showed.** We ran 150 downloads on four edges, through four kills and pauses. In four runs, `status` counted 148, 148, 149 and 150 of them, and 0.06 to 0.8% too few bytes.
 

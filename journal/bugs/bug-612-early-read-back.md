@@ -1,6 +1,6 @@
 # Bug 612: the early read-back missed late rot, and its lease hung other programs
 
-**Found by** the tester of known bugs, and by reading [the journal](read-back.md).
+**Found by** the tester of known bugs, and by reading [the journal](../read-back.md).
 
 **How it showed.** While `get` was stopped, reading one byte of its partial file took 45 s. A block that rotted after it had been read back, perhaps hours before the end, was called verified. A unit test even asserted that.
 

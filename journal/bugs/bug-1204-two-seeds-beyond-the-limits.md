@@ -1,6 +1,6 @@
 # Bug 1204: the fleet's simulation misjudged two of the manual's limits
 
-**Found by** a sweep of fresh seeds ([bug 1159](bug-1159-seeds-that-the-stricter-checker-fails.md)). The simulation keeps its faults within the [limits of recovery](../docs/operators/backup.md#limits), and two seeds crossed one unnoticed. No limit was added or reworded. The product did not change for either seed: both pass because the simulation now keeps within those limits, and the product would do the same again.
+**Found by** a sweep of fresh seeds ([bug 1159](bug-1159-seeds-that-the-stricter-checker-fails.md)). The simulation keeps its faults within the [limits of recovery](../../docs/operators/backup.md#limits), and two seeds crossed one unnoticed. No limit was added or reworded. The product did not change for either seed: both pass because the simulation now keeps within those limits, and the product would do the same again.
 
 ## Seed 3401108259: a second history
 

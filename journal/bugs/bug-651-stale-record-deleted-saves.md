@@ -6,7 +6,7 @@
 
 **Cause.** `FOLDER.tidecast` is found by its path alone, and every name in it counted as the build's.
 
-**Fix.** A record only says which hashes to look for. `update/claim.rs` calls a file the build's if its bytes are. Tying the record to the folder's inode was considered and dropped: it would not cover a folder that was emptied, and would break a copy. See [the entry on the design](one-transaction-for-a-folder.md).
+**Fix.** A record only says which hashes to look for. `update/claim.rs` calls a file the build's if its bytes are. Tying the record to the folder's inode was considered and dropped: it would not cover a folder that was emptied, and would break a copy. See [the entry on the design](../one-transaction-for-a-folder.md).
 
 **Cost.** A file that a build drops is read before it is deleted.
 

@@ -1,6 +1,6 @@
 # Bug 894: a gateway dropped a title's token after eight more were written
 
-**Found by** checking the gateway against the rule that a good token is never lost. It was the price of [not reading claims](whose-token.md).
+**Found by** checking the gateway against the rule that a good token is never lost. It was the price of [not reading claims](../whose-token.md).
 
 **How it showed.** A launcher wrote ten titles' tokens to `--token-file`, and then got 403 for the first title.
 

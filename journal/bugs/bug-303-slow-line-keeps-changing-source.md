@@ -41,7 +41,7 @@ At 150 kbit/s, orders moved 4 to 6 times, against 8 to 17, and the longest silen
 The relay's first 32 KiB fill the queue, so the edge's first packets are lost, and its refusals then [wait in the tunnel](bug-480-refusals-wait-in-a-tunnel.md).
 Asking the first relay for only 4 KiB at first was tried. The relay was then left 0.4 s later, as slow and not as dead, and four such homes were silent for 11.7 to 15.4 s. It was not kept.
 
-After [smaller first windows](live-connections.md#the-slow-tunnel), a rare silence was left, and the first try still got the blame. The log of such a home showed a *second* try. The edge's TCP was waiting to repeat its lost packets, so the edge
+After [smaller first windows](../live-connections.md#the-slow-tunnel), a rare silence was left, and the first try still got the blame. The log of such a home showed a *second* try. The edge's TCP was waiting to repeat its lost packets, so the edge
 seemed no faster than the relay, and the relay was pardoned 2.5 s later. Its bytes then held the edge up again. A console whose first relay takes over half a second to bring under 32 KiB now dials none for 7 s.
 The first two builds ran side by side, twelve times each with 40 homes of 64 kbit/s:
 

@@ -4,7 +4,7 @@
 
 **How it showed.** After one buyer's request, clients with no token, a false one or a revoked one got the whole title. And when Bob sent one `HEAD` with a short-lived token, Alice's running response was cut as that expired, though hers was good for an hour.
 
-**Cause.** Tokens, questions and answers were kept for each title, and a header's token became the title's. [That was chosen](whose-token.md) to save keeping them for each token.
+**Cause.** Tokens, questions and answers were kept for each title, and a header's token became the title's. [That was chosen](../whose-token.md) to save keeping them for each token.
 
 **Fix.** They are now kept for each *access*: a title with either the gateway's own tokens or one client's. A request has at most two accesses, and one function picks the one that the fleet allows, for new requests and running responses alike. So a launcher that sends its CDN's `Authorization` is still served by the gateway's own token. A revocation takes back only the answers of the same holder.
 
