@@ -3,7 +3,6 @@
 
 A launcher has taken all that its limit allows, and goes on making receivers.
 Expected: a call gives an error. With CONTROL=1 it makes only ten, which the reserve holds.
-Usage, as root: SCRIPT TIDECAST PREFIX
 """
 
 import signal

@@ -4,7 +4,6 @@
 The library looks for room just before, so the moment is short. A preloaded `calloc` hits it, and fails
 in each thread that has just been named "network".
 Expected: the download finishes or gives an error. With CONTROL=1 nothing is preloaded.
-Usage, as root: SCRIPT TIDECAST PREFIX
 """
 
 import signal

@@ -1,0 +1,66 @@
+#!/usr/bin/env python3
+"""A fleet of 0.5 is upgraded one edge at a time, and at each step the commands of both versions publish a preload, put a
+build off and withdraw it. A build's parts must follow it throughout. At the end, a preload that 0.5 published is withdrawn
+after its base, and must come back from its folder. That used to be refused.
+"""
+
+import json
+import os
+from pathlib import Path
+
+import clients_lib as lib
+
+NEW, OLD, PACK = lib.T, os.environ["TIDECAST_0_5"], os.urandom(200_000)
+faults: list[str] = []
+
+
+def run(program: str, command: str) -> str:
+    return lib.sh(f"{program} {command} --fleet fleet")
+
+
+def publish(program: str, build: str, options: str) -> None:
+    Path(build).mkdir(exist_ok=True)
+    Path(build, "pack").write_bytes(build.encode() + PACK)
+    run(program, f"publish {build} --name {build} {options}")
+
+
+def expect(build: str, field: str, count: int) -> None:
+    titles = [it for it in json.loads(run(NEW, "list --json")) if it["name"].split("/")[0] == build]
+    if sum(bool(it[field]) for it in titles) != count:
+        faults.append(f"{count} titles should have {field}: {titles}")
+
+
+def installs(branch: str, build: str) -> bool:
+    lib.sh(f"{NEW} get {branch} -o {branch} --fleet fleet --unicast-only --timeout 20s", check=False)
+    return Path(branch, "pack").exists() and Path(branch, "pack").read_bytes() == build.encode() + PACK
+
+
+def season(program: str, game: str) -> None:
+    publish(program, f"{game}-1", "")
+    publish(program, f"{game}-2", "--preload")
+    expect(f"{game}-2", "release_at", 1)
+    run(program, f"reschedule {game}-1 --release-in 1d")
+    expect(f"{game}-1", "release_at", 3)
+    run(program, f"withdraw {game}-1")
+    expect(f"{game}-1", "withdrawn", 3)
+    run(program, f"branch set {game}-live {game}-2")
+    if not installs(f"{game}-live", f"{game}-2"):
+        faults.append(f"{game}-2 does not install")
+
+
+lib.T = OLD
+lib.fleet()
+lib.T = NEW
+for edge, step in enumerate("abcd"):
+    season(OLD, f"old-{step}")
+    season(NEW, f"new-{step}")
+    if edge in lib.EDGES:
+        lib.EDGES[edge].terminate()
+        lib.EDGES[edge].wait()
+        lib.start_edge(edge)
+        lib.admin("status --wait 1m")
+run(NEW, "withdraw old-a-2")
+lib.sh(f"rm -r old-a-live*; {NEW} publish old-a-2 --name old-a-2 --preload --fleet fleet", check=False)
+if not installs("old-a-live", "old-a-2"):
+    faults.append("the preload of 0.5 does not come back")
+lib.verdict(bool(faults), f"faults: {faults}")

@@ -1,0 +1,77 @@
+#!/usr/bin/env python3
+"""Every kind of ban must stop a console that has no connection, and gets its keys by its key pass alone.
+
+1. Seven consoles are members of channels. The edges then hear nothing from them but their key passes.
+2. Once each has had keys by its pass, six are banned: by `revoke`, an expiry, the end of a grace, `token-key remove`, `withdraw` and `reschedule`.
+
+Expected: they go on showing their passes, get no key from 3 s after the ban, and gain nothing from 25 s after it. The seventh goes on.
+With FAULT=election the leader is killed as the commands begin, and they have 5 s more.
+With CONTROL=1 nobody is banned, and all must go on.
+"""
+
+import os
+import re
+import threading
+import time
+
+from connectors_lib import CONTROL, EDGES, Bans, Get, fleet, give_up, host, sh, sniff, until, v4, verdict
+
+ASK, ANSWER = (bytes.fromhex("c01a1a1a1a0000") + it for it in (b"k?", b"k!"))
+# Answers are sealed, but one with a key also has the next pass, whose secret and two tags take this much alone.
+LEAST_WITH_KEY = len(ANSWER) + 64
+fleet(3, slowest="2Mbit", fastest="4Mbit")
+bans = Bans(30 << 20)
+asked, answered, refused, gained = ({kind: [] for kind in bans.KINDS} for _ in range(4))
+for n, kind in enumerate(bans.KINDS):
+
+    def note(at, source, to, protocol, port, payload, kind=kind):
+        if payload.startswith(ASK):
+            asked[kind].append(at)
+        if payload.startswith(ANSWER):
+            (answered if len(payload) >= LEAST_WITH_KEY else refused)[kind].append(at)
+
+    sniff(host(f"h{n}", 200 + n), note, multicast=False)
+tokens = bans.tokens(35)
+consoles = {
+    kind: Get(f"h{n}", kind, "--wait --max-rate 2Mbit", token=None if CONTROL else tokens[kind])
+    for n, kind in enumerate(bans.KINDS)
+}
+until(lambda: all(re.search(r"on \d+ layer", it.log()) for it in consoles.values()), 15, "the consoles to join")
+for e in EDGES:
+    sh(
+        f"nft 'table inet wall {{ chain in {{ type filter hook input priority 0; meta l4proto udp @th,64,72 0x{ASK.hex()} accept;"
+        f" ip saddr {v4(200)}-{v4(210)} drop; }}; }}'",
+        on=f"edge{e}",
+    )
+
+
+def watch():
+    last = {}
+    while not time.sleep(0.2):
+        for kind, it in consoles.items():
+            if last.get(kind) != (percent := it.percent()):
+                last[kind] = percent
+                gained[kind].append(time.time())
+
+
+threading.Thread(target=watch, daemon=True).start()
+until(lambda: all(answered.values()), 30, "every console to use its pass")
+if not CONTROL:
+    bans.impose()
+time.sleep(bans.due + 38 - time.time())
+wrong, more = [], 5 * (os.environ.get("FAULT") == "election")
+for kind in bans.KINDS:
+    ask, answer, gain = (it[kind][-1] - bans.due for it in (asked, answered, gained))
+    print(
+        f"{kind:12} last showed its pass at {ask:+5.1f} s, got a key at {answer:+5.1f} s, and told of a gain at {gain:+5.1f} s"
+    )
+    if CONTROL or kind == "spared":
+        if answer < 20 or gain < 30:
+            wrong.append(kind)
+    elif answer > 3 + more or gain > 25 + more + 2:
+        wrong.append(kind)  # It tells of its progress every 2 s.
+    elif ask < 3 and not refused[kind]:
+        give_up(f"{kind} did not show its pass after the ban")
+verdict(
+    wrong, f"These were treated wrongly: {wrong}" if wrong else "Each console was served for as long as it should be."
+)

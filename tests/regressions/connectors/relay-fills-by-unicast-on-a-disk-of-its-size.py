@@ -1,0 +1,29 @@
+#!/usr/bin/env python3
+"""A relay whose disk has the room that the manual asks for finds none for its rows, and takes a whole title from an edge by unicast.
+
+1. A title has 63 MB, so the manual asks for 63 + 1.15 * 63 = 136 MB. The relay has `size = "150MB"`, on an empty disk of 150 MB.
+
+Expected: it fills from the channels. With CONTROL=1 the disk has 250 MB.
+"""
+
+import re
+
+from connectors_lib import CONTROL, disk, fleet, relay, set_map, start_relay, title, until, verdict
+
+fleet(1)
+relay("r1", 130, size="150MB")
+set_map()
+disk("r1/data", "size=%d" % (250e6 if CONTROL else 150e6))
+title("game", 60 << 20)
+start_relay("r1")
+
+
+def done():
+    return re.search(r"downloaded .*unicast_bytes=(\d+)", open("r1.log").read())
+
+
+is_filled = until(done, 45)
+print(open("r1.log").read())
+if not is_filled:
+    verdict(True, "The relay did not fetch the title.")
+verdict(int(done()[1]) > 30e6, f"The relay took {int(done()[1]) / 1e6:.0f} of 63 MB by unicast.")

@@ -1,0 +1,22 @@
+#!/usr/bin/env python3
+"""After a move of its archive, a fleet of two must serve and confirm changes between its two restarts."""
+
+from moving_lib import last_line, main
+
+
+def case(lab):
+    lab.init(2)
+    lab.bring_up(0, 1)
+    lab.publish("game")
+    for place in ("second", "third"):
+        lab.must("seed-archive", "--fleet", "fleet", "--archive", lab.root / place)
+    lab.stop(0)
+    lab.install(0)
+    lab.start(0)
+    if not lab.can_serve(60):
+        return True, "the fleet waits for the second restart"
+    result = lab.run("withdraw", "--fleet", "fleet", "game")
+    return result.code != 0, last_line(result)
+
+
+main(case)

@@ -1,0 +1,24 @@
+#!/usr/bin/env python3
+"""With one healthy edge of 0.5 among three, a move says that the fleet has no voter to spare.
+
+TIDECAST_0_5 names the old program. CONTROL=1 upgrades every edge.
+
+Expected: a healthy fleet of three is not told to restart its edges together, which stops it.
+"""
+
+import os
+
+from moving_lib import CONTROL, last_line, main, need
+
+
+def case(lab):
+    lab.init(3)
+    lab.install(0, 1, 2)
+    lab.start(0, 1)
+    lab.start(2, program=None if CONTROL else os.environ["TIDECAST_0_5"])
+    need(lab.is_ready(), "the fleet did not become ready")
+    result = lab.must("seed-archive", "--fleet", "fleet", "--archive", lab.root / "second")
+    return "no voter to spare" in result.text, last_line(result)
+
+
+main(case)

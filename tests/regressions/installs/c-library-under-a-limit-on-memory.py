@@ -1,0 +1,21 @@
+#!/usr/bin/env python3
+"""Under a limit on memory, the C library refuses a download or finishes it."""
+
+from pathlib import Path
+
+from c_lib import prepare, publish_pack, start_example
+from folders_lib import MB, bug, end, fine, main
+
+
+def body():
+    prepare()
+    publish_pack()
+    for limit, mib in ("as", 70), ("data", 50), ("as", 170), ("as", 290):
+        code, words = end(start_example(f"--{limit}={mib * MB}"), 200)
+        if not (code == 0 if mib > 128 else code > 0 and "a download needs" in words):
+            bug(f"with --{limit} at {mib} MiB, it gave {code}: {words}")
+        Path("pack").unlink(missing_ok=code != 0)
+    fine("each download was refused or finished")
+
+
+main(body)

@@ -1,0 +1,23 @@
+#!/usr/bin/env python3
+"""A folder that was moved elsewhere can go back to the build that its own was published --from.
+
+With CONTROL=1 its record moves with it.
+"""
+
+from folders_lib import CONTROL, MB, bug, differences, fine, get, install, main, noise, publish, sh
+
+
+def body():
+    old, new = {"game.bin": noise(1, MB)}, {"remade/all.pak": noise(2, MB)}
+    publish("kestrel-41", old)
+    publish("kestrel-42", new, "--from", "kestrel-41")
+    install("kestrel-42", "game", new)
+    sh("mkdir", "library")
+    sh("mv", "game", *(["game.tidecast"] if CONTROL else []), "library")
+    code, words = get("kestrel-41", "library/game")
+    if code or differences("library/game", old):
+        bug(f"the rollback was refused: {words}")
+    fine("it was rolled back")
+
+
+main(body)
