@@ -6,8 +6,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use rand::RngCore;
 use rand::rngs::SmallRng;
-use tidecast_fleet::Error;
 use tidecast_fleet::node::{Answer, ArchiveRequest, CopyWrite, Host, Input, Message, Node, Rule};
+use tidecast_fleet::{Error, Format};
 use tidecast_wire::catalogue::Epoch;
 use tidecast_wire::ids::EdgeId;
 use tidecast_wire::time::Time;
@@ -27,6 +27,8 @@ pub const CLONE_GRACE: Duration = Duration::from_secs(3);
 pub struct Machine {
     /// Its edge.
     pub edge: EdgeId,
+    /// The newest format that the build which it would start can read.
+    pub reads: Format,
     /// What its disk has synced.
     pub disk: Disk,
     /// How long a write to that takes.
@@ -100,6 +102,7 @@ impl Machine {
     pub(crate) fn new(edge: EdgeId, store: Arc<MemoryStore>) -> Self {
         Self {
             edge,
+            reads: Format::NEWEST,
             disk: Disk::default(),
             disk_delay: Duration::from_millis(3),
             disk_fails: false,

@@ -83,16 +83,14 @@ pub struct Notes {
 
 impl CopyBytes {
     /// The chain, the notes, and whether the history is empty or damaged.
-    pub(crate) fn parse(self, key: &ArchiveKey) -> (Chain, Notes, bool) {
-        self.parse_within(key, None).expect("it has no limit")
-    }
-
-    /// The same, unless the history outgrows an edge's memory.
-    pub(crate) fn parse_within(
+    ///
+    /// It fails if the copy is sound, and outgrows an edge's memory or is from a later build. To go on from the entries
+    /// before that would overwrite the rest.
+    pub(crate) fn parse(
         mut self,
         key: &ArchiveKey,
         memory: Option<MemoryLimit>,
-    ) -> Option<(Chain, Notes, bool)> {
+    ) -> Result<(Chain, Notes, bool), Flaw> {
         let (mut chain, mut is_damaged) = (Chain::new(key).within(memory), false);
         let (expected, mut taken) = (self.synced.unwrap_or(self.history.len() as u64), 0);
         while let Ok(length) = self.history.try_get_u32()
@@ -100,8 +98,8 @@ impl CopyBytes {
         {
             let sealed = self.history.split_to(length as usize);
             if let Err(error) = chain.push(sealed) {
-                if error.flaw == Flaw::NoRoom {
-                    return None;
+                if matches!(error.flaw, Flaw::NoRoom | Flaw::TooNew(_)) {
+                    return Err(error.flaw);
                 }
                 tracing::warn!(%error, "the local copy of the history ends early");
                 is_damaged = true;
@@ -113,9 +111,12 @@ impl CopyBytes {
             tracing::warn!(taken, expected, "the local copy of the history ends early");
             is_damaged = true;
         }
-        let notes = chain.seal().open(NOTES_FILE, &self.notes).unwrap_or_default();
+        let notes = match chain.seal().open(NOTES_FILE, &self.notes) {
+            Err(flaw @ Flaw::TooNew(_)) => return Err(flaw),
+            other => other.unwrap_or_default(),
+        };
         let has_lost_entries = is_damaged || chain.head().slot == 0;
-        Some((chain, notes, has_lost_entries))
+        Ok((chain, notes, has_lost_entries))
     }
 }
 
@@ -158,7 +159,12 @@ impl LocalCopy {
 
     /// The chain that it holds.
     pub fn chain(&self, key: &ArchiveKey) -> Result<Chain, Error> {
-        Ok(self.read()?.parse(key).0)
+        let (chain, ..) = self.read()?.parse(key, None).map_err(|flaw| self.unusable(&flaw))?;
+        Ok(chain)
+    }
+
+    pub(crate) fn unusable(&self, flaw: &Flaw) -> Error {
+        Error::Disk { path: self.folder.join(COPY_FILE), cause: format!("it {flaw}") }
     }
 
     /// Syncs the entries of a chain that follow the first `kept`, which the copy must have already.

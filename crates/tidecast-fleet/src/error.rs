@@ -1,8 +1,8 @@
 //! What can go wrong, and whose fault it is.
 
-use std::io;
 use std::net::SocketAddr;
 use std::path::PathBuf;
+use std::{fmt, io};
 
 use serde::{Deserialize, Serialize};
 use tidecast_wire::catalogue::MAX_CHANNELS;
@@ -10,6 +10,7 @@ use tidecast_wire::ids::{EdgeId, Name, ObjectId};
 use tidecast_wire::token::{Fingerprint, MAX_TOKEN_KEYS};
 
 use crate::codec::Malformed;
+use crate::format::Format;
 use crate::limits::{MAX_BRANCHES, MAX_REVOKED, MAX_TITLES};
 
 /// Why a call on the fleet failed.
@@ -21,6 +22,9 @@ pub enum Error {
     /// The fleet agreed that the change can't be made.
     #[error(transparent)]
     Rejected(#[from] Rejection),
+    /// The change must wait for an upgrade of the fleet.
+    #[error(transparent)]
+    OldFormat(#[from] OldFormat),
     /// The fleet won't go on without some of its voters, for this reason.
     #[error("{0}")]
     CantGoOn(String),
@@ -158,9 +162,33 @@ pub enum Rejection {
     /// The list of branches is full.
     #[error("the fleet has {MAX_BRANCHES} branches, which is the limit")]
     TooManyBranches,
-    /// An edge's memory or the voters' disks can't hold the edit, as this says. It is never stored in a verdict.
+    /// Any other reason, such as that an edge has no room for the edit. Every format can hold this one.
     #[error("{0}")]
-    NoRoom(String),
+    #[serde(rename = "NoRoom")]
+    InWords(String),
+}
+
+/// The fleet's history has yet to reach the format that something needs.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub struct OldFormat {
+    /// That format.
+    pub needed: Format,
+    /// The edges that have not shown that they can read it. With none, the fleet waits only for its archive.
+    pub edges: Vec<EdgeId>,
+}
+
+impl fmt::Display for OldFormat {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "this needs format {} of the fleet's history, which begins ", self.needed)?;
+        if self.edges.is_empty() {
+            return write!(f, "once the leader hears every edge and can write to the archive");
+        }
+        let edges = edge_list(&self.edges);
+        write!(
+            f,
+            "once every edge can read it. Upgrade and start {edges}, or remove any that is gone"
+        )
+    }
 }
 
 /// Names edges for the operator.

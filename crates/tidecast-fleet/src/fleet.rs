@@ -19,6 +19,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::archive::Relocation;
 use crate::error::{Error, Rejection};
+use crate::format::Format;
 use crate::history::command::Command;
 use crate::history::edit::Edit;
 use crate::history::entry::{ArchiveId, Place, Stamp};
@@ -152,6 +153,11 @@ impl Fleet {
         };
         let call = Call::Edit(stamp, Command { edit, intent }.into());
         Ok(self.node.call(call).await?.expect("an edit has an outcome"))
+    }
+
+    /// Fails as an edit in this format would, so that a command can be refused before it has done any work.
+    pub async fn require(&self, format: Format) -> Result<(), Error> {
+        self.node.call(Call::Require(format)).await.map(drop)
     }
 
     /// The state with every change so far, confirmed or not. A command that changes things goes by this.

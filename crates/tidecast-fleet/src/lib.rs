@@ -7,6 +7,7 @@ mod codec;
 mod copy;
 mod error;
 mod fleet;
+mod format;
 #[cfg(any(fuzzing, test))]
 pub mod fuzzing;
 mod history;
@@ -26,8 +27,9 @@ pub use archive::following::Following;
 pub use archive::{Archive, ArchiveError, Move, Relocation};
 pub use codec::Malformed;
 pub use copy::{COPY_FILE, LocalCopy};
-pub use error::{Error, Rejection};
+pub use error::{Error, OldFormat, Rejection};
 pub use fleet::Fleet;
+pub use format::Format;
 pub use history::chain::{BadEntry, Chain};
 pub use history::command::{Command, Intent};
 pub use history::edit::Edit;

@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 use tidecast_wire::ids::{EdgeId, Name};
 
+use crate::format::Format;
 use crate::history::entry::ArchiveId;
 use crate::history::lists::RestOfList;
 
@@ -54,6 +55,12 @@ pub struct FleetStatus {
     pub epoch: Option<u64>,
     /// The last entry of the history that it has.
     pub applied: u64,
+    /// The format of that history.
+    #[serde(default)]
+    pub format: Format,
+    /// The edges that keep the history from the newest format that this one reads, as they are older or down.
+    #[serde(default)]
+    pub edges_to_upgrade: Vec<EdgeId>,
     /// The last entry that it knows to be in the archive and in most voters' copies.
     pub confirmed: u64,
     /// Whether its copy counts toward seeding an archive. One that was only filled from other copies may lack

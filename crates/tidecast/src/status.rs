@@ -101,6 +101,9 @@ fn print_status(status: &admin::Status, client: &admin::Client) -> Result<()> {
             "The fleet can't serve: that takes a majority of its voters, an edge that serves, a key for tokens, and to start, its archive"
         )?,
     }
+    if let Some(format) = status.format {
+        say!("Its history is in format {format}")?;
+    }
     let channels = counted(*channels, "channel");
     say!("Consoles: {connections} connected, {members} of them members of {channels}")?;
     if *waiting > 0 {

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use futures_util::future::{join_all, select_ok};
 use serde::de::DeserializeOwned;
-use tidecast_fleet::{Archive, Chain, Edge, Genesis, LocalCopy, Members, Place, Stamp};
+use tidecast_fleet::{Archive, Chain, Edge, Format, Genesis, LocalCopy, Members, Place, Stamp};
 use tidecast_trust::{ArchiveAddress, FleetDir, Heard, KeyAndCertificate};
 use tidecast_wire::catalogue::{Branch, Move};
 use tidecast_wire::ids::{EdgeId, Name, ObjectId};
@@ -510,7 +510,7 @@ impl Client {
         if self.fleet.edges().iter().all(|peer| edges.contains(&peer.id)) {
             return Err(Error::Refused("that would leave no edge to go on".into()));
         }
-        let request = Request::ContinueWithout { edges: edges.clone() };
+        let request = Request::ContinueWithout { edges: edges.clone(), reads: Format::NEWEST };
         let kept = unconfirmed::chain(&self.fleet)?;
         self.runtime
             .block_on(ask_rest(&self.fleet, &edges, kept.as_ref(), &request))

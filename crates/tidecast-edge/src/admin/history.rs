@@ -7,7 +7,7 @@ use bytes::Bytes;
 use futures_util::future::join_all;
 use tidecast_archive::{Store, probe};
 use tidecast_fleet::{
-    Archive, ArchiveError, ArchiveId, Chain, Edge, Genesis, LocalCopy, Members, Place,
+    Archive, ArchiveError, ArchiveId, Chain, Edge, Format, Genesis, LocalCopy, Members, Place,
     with_deadlines,
 };
 use tidecast_trust::{ArchiveAddress, ArchiveKey, Credentials, EdgeConfig, FleetDir};
@@ -187,7 +187,7 @@ async fn follow(
     let wanted = if can_keep { place.slot } else { place.slot.min(known.slot + 1) };
     let patience = Instant::now() + CONFIRMATION_LAG;
     while chain.head().slot < wanted {
-        let request = Request::Confirmed { after: chain.head().slot };
+        let request = Request::Confirmed { after: chain.head().slot, reads: Format::NEWEST };
         let Entries { sealed } = ask_fleet(fleet, &request).await?;
         if sealed.is_empty() {
             if Instant::now() > patience {
@@ -200,7 +200,8 @@ async fn follow(
     if chain.head() == known && place != known {
         // An entry that waits for the archive shows as well what it follows.
         let OwnCopy { sealed, .. } =
-            ask_fleet(fleet, &Request::OwnCopy { after: known.slot }).await?;
+            ask_fleet(fleet, &Request::OwnCopy { after: known.slot, reads: Format::NEWEST })
+                .await?;
         extend(&mut chain.clone(), sealed, known)?;
     } else if can_keep && place != known {
         let mut copy = LocalCopy::open(fleet.path())?;

@@ -12,7 +12,7 @@ use std::time::SystemTime;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidecast_archive::Location;
-use tidecast_fleet::{ArchiveId, Edge, Edit, Members, Place, Position, RestOfList, Stamp};
+use tidecast_fleet::{ArchiveId, Edge, Edit, Format, Members, Place, Position, RestOfList, Stamp};
 use tidecast_store::Possession;
 use tidecast_trust::KeyAndCertificate;
 use tidecast_wire::catalogue::{Branch, Move};
@@ -50,14 +50,24 @@ pub(super) enum Request {
     /// [`Head`].
     Head {},
     /// [`Entries`]: the next confirmed ones, or none at the end.
-    Confirmed { after: u64 },
+    Confirmed {
+        after: u64,
+        #[serde(default)]
+        reads: Format,
+    },
     /// [`OwnCopy`], even from an edge that is in no group.
-    OwnCopy { after: u64 },
+    OwnCopy {
+        after: u64,
+        #[serde(default)]
+        reads: Format,
+    },
     /// [`Done`], once the edge has synced that it refuses every earlier archive, and where this one is.
     LeaveArchive {
         next: ArchiveId,
         #[serde(default)]
         place: Option<Location>,
+        #[serde(default)]
+        reads: Format,
     },
     /// [`Offered`]. These are the entries of the folder's copy that follow a place, for an edge that has no leader.
     Offer { after: Place, sealed: Vec<Bytes> },
@@ -138,7 +148,11 @@ pub(super) enum Request {
     /// [`Done`].
     RemoveEdge { edge: EdgeId },
     /// [`Done`], once the fleet has a leader.
-    ContinueWithout { edges: Vec<EdgeId> },
+    ContinueWithout {
+        edges: Vec<EdgeId>,
+        #[serde(default)]
+        reads: Format,
+    },
     /// [`Network`].
     Network {
         #[serde(default)]
@@ -227,6 +241,18 @@ impl Request {
                 | Self::RemoveTokenKey { .. }
                 | Self::RevokeCertificates { .. }
         )
+    }
+
+    /// The newest format that its command reads, if that command acts on the history's entries. Version 0.6 takes
+    /// an entry that it can't read for a loss, and would seed an archive or hand on bans without the rest.
+    pub fn reads(&self) -> Option<Format> {
+        match self {
+            Self::Confirmed { reads, .. }
+            | Self::OwnCopy { reads, .. }
+            | Self::LeaveArchive { reads, .. }
+            | Self::ContinueWithout { reads, .. } => Some(*reads),
+            _ => None,
+        }
     }
 
     /// Whether only the fleet's own folder may make it, since no other has the archive's key.

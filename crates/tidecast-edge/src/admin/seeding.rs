@@ -10,7 +10,7 @@ use std::fs;
 use futures_util::future::join_all;
 use tidecast_archive::Location;
 use tidecast_fleet::{
-    Archive, ArchiveError, ArchiveId, BadEntry, COPY_FILE, Chain, Flaw, LocalCopy, Place,
+    Archive, ArchiveError, ArchiveId, BadEntry, COPY_FILE, Chain, Flaw, Format, LocalCopy, Place,
 };
 use tidecast_trust::{ArchiveAddress, ArchiveKey, FleetDir};
 use tidecast_wire::ids::EdgeId;
@@ -57,6 +57,7 @@ pub(super) async fn seed(
     if let Some(place) = copies.used_instead_of(address).filter(|_| named.is_none()) {
         return Err(Error::Refused(ArchiveError::Moved(place.to_string()).to_string()));
     }
+    copies.check_readable()?;
     let chain = copies.choose(from)?;
     if from == Seed::MostVoters {
         let found = async { open(&target, fleet, &key)?.catch_up(&mut chain.clone()).await };
@@ -242,6 +243,16 @@ impl Copies {
         }
     }
 
+    /// A copy that this build reads only in part would pass for one that is damaged.
+    fn check_readable(&self) -> Result<(), Error> {
+        for fault in self.archives.iter().filter_map(|trail| trail.fault.as_ref()) {
+            if matches!(fault, ArchiveError::Entry(BadEntry { flaw: Flaw::TooNew(_), .. })) {
+                return Err(Error::Refused(fault.to_string()));
+            }
+        }
+        Ok(())
+    }
+
     /// Edges that are in no group may have been restored from before a move, unless most have heard of it. Only the
     /// place that the archive moved to then has the later changes, so it must be whole, unless a yet later archive was
     /// `found` at the target.
@@ -362,11 +373,12 @@ async fn copy_of(
 ) -> Answer<(Chain, OwnCopy, bool)> {
     let (link, mut chain) = (Link::connect(fleet, edge).await?, Chain::new(key));
     if let Some((next, place)) = leave_for {
-        let request = Request::LeaveArchive { next, place: Some(place.clone()) };
+        let request =
+            Request::LeaveArchive { next, place: Some(place.clone()), reads: Format::NEWEST };
         let Done {} = link.ask(&request, FLEET_WAIT).await?;
     }
     loop {
-        let request = Request::OwnCopy { after: chain.head().slot };
+        let request = Request::OwnCopy { after: chain.head().slot, reads: Format::NEWEST };
         let page: OwnCopy = link.ask(&request, FLEET_WAIT).await?;
         if page.sealed.is_empty() {
             let is_current = link.ask::<Done>(&Request::Ready {}, FLEET_WAIT).await.is_ok();

@@ -8,7 +8,7 @@ use futures_util::StreamExt;
 use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
 use serde::Serialize;
-use tidecast_fleet::FleetStatus;
+use tidecast_fleet::{FleetStatus, Format};
 use tidecast_sender::faults::Fault;
 use tidecast_trust::{FleetDir, Heard};
 use tidecast_wire::ids::{EdgeId, Name};
@@ -35,6 +35,8 @@ pub struct Status {
     pub can_serve: bool,
     /// Why its archive can't be used, by an edge that finds it so.
     pub archive_fault: Option<String>,
+    /// The format of its history, which rises once every edge has been upgraded.
+    pub format: Option<Format>,
     /// Entries of its history that are not yet confirmed.
     pub unconfirmed: u64,
     /// Whether it lacks changes that the folder's copy of the history has, if that was [compared](Self::add_findings).
@@ -273,6 +275,17 @@ impl Status {
         Some(format!("edges {one} and {other} both serve, but can't reach each other"))
     }
 
+    /// Only an edge of the later build knows which edges the fleet waits for.
+    fn unfinished_upgrade(&self) -> Option<String> {
+        let views = self.edges.iter().filter_map(|edge| Some(&edge.report.as_ref()?.fleet));
+        let awaited = views.filter(|view| view.current).map(|view| &view.edges_to_upgrade);
+        let fewest = awaited.filter(|edges| !edges.is_empty()).min_by_key(|edges| edges.len())?;
+        let edges = Vec::from_iter(fewest.iter().map(|edge| format!("edge {edge}"))).join(", ");
+        Some(format!(
+            "changes that need the next format of the history are refused until you upgrade and start {edges}"
+        ))
+    }
+
     fn risks(&self) -> Vec<String> {
         let unlisted = self.voters.iter().filter(|&&id| self.edges.iter().all(|e| e.id != id));
         let unlisted = unlisted.map(|id| format!("edge {id} votes, but this fleet.toml lacks it"));
@@ -310,6 +323,7 @@ impl Status {
         });
         archive
             .chain(lists)
+            .chain(self.unfinished_upgrade())
             .chain(sites.map(vital_site_warning))
             .chain(unlisted)
             .chain(strays)
@@ -478,6 +492,7 @@ fn summarise(edges: Vec<EdgeStatus>, titles: Vec<TitleStatus>) -> Status {
         can_serve,
         archive_fault,
         unconfirmed: best.map_or(0, |view| view.applied.saturating_sub(view.confirmed)),
+        format: best.filter(|view| view.applied > 0).map(|view| view.format),
         has_lost_changes: false,
         ready: false,
         waiting_for: Vec::new(),

@@ -11,7 +11,7 @@ use std::io::ErrorKind;
 use std::path::PathBuf;
 
 use tidecast_fleet::node::CURRENT_FOR;
-use tidecast_fleet::{COPY_FILE, Chain, LocalCopy, Place};
+use tidecast_fleet::{COPY_FILE, Chain, Format, LocalCopy, Place};
 use tidecast_trust::{FleetDir, write_private};
 use tokio::time::{Instant, sleep};
 
@@ -75,7 +75,8 @@ async fn fetch(fleet: &FleetDir, confirmed: &Chain, head: Place) -> Result<Chain
     let mut patience = Instant::now() + CURRENT_FOR;
     while !chain.contains(head) && Instant::now() < patience {
         let (after, before) = (chain.head().slot.min(head.slot - 1), chain.head());
-        let OwnCopy { sealed, .. } = ask_fleet(fleet, &Request::OwnCopy { after }).await?;
+        let OwnCopy { sealed, .. } =
+            ask_fleet(fleet, &Request::OwnCopy { after, reads: Format::NEWEST }).await?;
         if sealed.is_empty() {
             sleep(RETRY / 10).await;
         } else if sealed.into_iter().try_for_each(|entry| chain.push(entry)).is_ok() {

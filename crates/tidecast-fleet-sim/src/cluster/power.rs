@@ -18,12 +18,16 @@ impl Cluster {
         index
     }
 
-    /// Starts a machine's edge from its disk, unless it has a process or is kept off.
+    /// Starts a machine's edge from its disk, unless it has a process, is kept off or can't read that disk.
     pub fn start(&mut self, index: usize) {
         let (number, machine) = (self.number(), &self.machines[index]);
         if machine.process.is_none() && self.now >= machine.off_until {
             let configured = self.machines.iter().take(machine.configured.unwrap_or(usize::MAX));
             let node = self.node_from_disk(index).among(configured.map(|it| it.edge));
+            if node.chain().state().format > machine.reads {
+                return;
+            }
+            let node = node.reading(machine.reads);
             self.machines[index].process =
                 Some(Process { node, number, write: None, awaits_archive: false });
             let phase = TICK.mul_f64(self.rng.random());

@@ -4,6 +4,7 @@ mod archives;
 mod clocks;
 mod commands;
 mod disks;
+mod formats;
 mod leaders;
 mod members;
 mod restores;

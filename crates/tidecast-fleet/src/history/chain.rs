@@ -16,7 +16,7 @@ use super::seal::{self, Flaw, Seal};
 use super::state::State;
 use super::unfinished::Unfinished;
 use crate::codec;
-use crate::error::Rejection;
+use crate::format::Format;
 
 /// A page takes no further entry that would bring it over this size.
 const PAGE_BYTES: usize = 1 << 20;
@@ -37,6 +37,8 @@ pub struct Chain {
     /// The size of its entries.
     bytes: u64,
     memory: Option<MemoryLimit>,
+    /// The newest format that it takes.
+    reads: Format,
 }
 
 /// An entry that can't be added to a chain.
@@ -69,12 +71,23 @@ impl Chain {
             indexes: MapS::new(),
             bytes: 0,
             memory: None,
+            reads: Format::NEWEST,
         }
     }
 
     /// Has it refuse any entry that would outgrow an edge's memory.
     pub(crate) fn within(self, memory: Option<MemoryLimit>) -> Self {
         Self { memory, ..self }
+    }
+
+    /// Has it refuse a history in any later format than this.
+    pub(crate) fn limit_to(&mut self, format: Format) {
+        assert!(self.state.format <= format, "it has read a later format already");
+        self.reads = format;
+    }
+
+    pub(crate) fn reads(&self) -> Format {
+        self.reads
     }
 
     /// A new history. The nonce is random.
@@ -224,14 +237,9 @@ impl Chain {
         mut appendix: Appendix,
         nonce: [u8; 12],
     ) -> Bytes {
+        assert!(body.format() <= self.state.format, "some edge could not read this entry");
         if let Body::Verdicts(verdicts) = &mut body {
             appendix.repeats = Repeats::take(verdicts, &self.state);
-            for (id, verdict) in verdicts {
-                if let Verdict::Refused(Rejection::NoRoom(why)) = verdict {
-                    appendix.shortages.push((*id, std::mem::take(why)));
-                    *verdict = Verdict::Refused(Rejection::TooManyRevoked);
-                }
-            }
         }
         let Place { slot, hash: previous } = self.head();
         let mut encoded = codec::encode(&Entry { previous, body });
@@ -248,14 +256,16 @@ impl Chain {
         sealed: &[u8],
     ) -> Result<(Body, Appendix), BadEntry> {
         let slot = previous.slot + 1;
-        let plain = self.seal.decrypt(&entry_name(slot), sealed);
-        match plain.as_deref().map_err(Flaw::clone).and_then(seal::read::<Entry>) {
-            Ok((entry, rest)) if entry.previous == previous.hash => {
-                Ok((entry.body, codec::decode(rest).unwrap_or_default()))
-            }
-            Ok(_) => Err(BadEntry { slot, flaw: Flaw::Diverges }),
-            Err(flaw) => Err(BadEntry { slot, flaw }),
+        let bad = |flaw| BadEntry { slot, flaw };
+        let plain = self.seal.decrypt(&entry_name(slot), sealed).map_err(bad)?;
+        let (entry, rest) = seal::read::<Entry>(&plain).map_err(bad)?;
+        if let Some(format) = entry.body.sets_format().filter(|format| *format > self.reads) {
+            return Err(bad(Flaw::TooNew(format!("it begins format {format}"))));
         }
+        if entry.previous != previous.hash {
+            return Err(bad(Flaw::Diverges));
+        }
+        Ok((entry.body, codec::decode(rest).unwrap_or_default()))
     }
 
     /// The same chain up to a slot.
@@ -266,6 +276,7 @@ impl Chain {
             seal: self.seal.clone(),
             bytes: entries.iter().map(|(_, sealed)| sealed.len() as u64).sum(),
             memory: self.memory,
+            reads: self.reads,
             entries,
             state,
             indexes: self.indexes.clone(),

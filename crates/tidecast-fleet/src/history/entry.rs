@@ -1,7 +1,7 @@
 //! What the chain's entries hold.
 //!
 //! Every edge must reach the same state, so an unknown field or variant is never skipped. Never rename one, or
-//! change what it does: stored entries are applied again at every start.
+//! change what it does: stored entries are applied again at every start. A new one needs a [`Format`].
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
@@ -21,6 +21,7 @@ use super::lists::RestOfList;
 use super::memory::SpareMemory;
 use super::roster::{Members, Voters};
 use crate::error::Rejection;
+use crate::format::Format;
 
 /// One entry of one history. Since each entry holds the hash of the one before, it stands for all before it too.
 ///
@@ -115,8 +116,8 @@ pub struct Appendix {
     /// Edges whose limits on memory have changed.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub limits: Vec<(EdgeId, Option<SpareMemory>)>,
-    /// Why edits found no room, by their stamps' IDs. Their verdicts have a refusal that 0.5 can read.
-    #[serde(skip_serializing_if = "Vec::is_empty")]
+    /// Why edits found no room, by their stamps' IDs. Only version 0.6 wrote these, with another refusal as the verdict.
+    #[serde(skip_serializing)]
     pub shortages: Vec<(u64, String)>,
     /// The [embargo](Edit::embargo) of each edit that was refused for want of its title, by its stamp's ID.
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
@@ -151,11 +152,16 @@ pub enum Body {
     Reserve(u64),
     Voters(Voters),
     Joined(EdgeId),
+    /// Raises the history's format.
+    Format(Format),
 }
 
 /// Entry 1: what a fleet starts with.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Genesis {
+    /// The format of the history, which is the newest by default.
+    #[serde(default, skip_serializing_if = "Format::is_first")]
+    pub format: Format,
     /// See [`Members::first`].
     pub members: Members,
     /// Its titles, numbered from 0.
@@ -170,6 +176,21 @@ pub struct Genesis {
     pub revoked_certificates: BTreeSet<String>,
     /// No epoch number up to this one will be used.
     pub highest_epoch: u64,
+}
+
+impl Default for Genesis {
+    fn default() -> Self {
+        Self {
+            format: Format::NEWEST,
+            members: Members::default(),
+            titles: BTreeMap::new(),
+            revoked: SetS::new(),
+            network: None,
+            token_keys: None,
+            revoked_certificates: BTreeSet::new(),
+            highest_epoch: 0,
+        }
+    }
 }
 
 /// The start of a group, which ends the one before it.

@@ -9,6 +9,7 @@ mod embargoes;
 pub mod entry;
 #[cfg(test)]
 mod fixture;
+mod format;
 mod guard;
 mod lapses;
 pub mod lists;

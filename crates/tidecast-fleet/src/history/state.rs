@@ -18,12 +18,15 @@ use super::guard::Guard;
 use super::memory::SpareMemory;
 use super::roster::Members;
 use crate::error::Rejection;
+use crate::format::Format;
 
 /// The result of applying a chain. Clones share what they have in common.
 #[derive(Clone, Debug, Default)]
 pub struct State {
     /// The last entry applied.
     pub head: Place,
+    /// What the next entry may hold.
+    pub format: Format,
     /// How many edits have been made. Unlike the head, this does not rise with a cold start.
     pub changes: u64,
     /// It has no epochs, which exist only in a group's memory.
@@ -88,7 +91,7 @@ impl State {
                 (catalogue.titles, catalogue.revoked) = (first.titles, first.revoked);
                 (catalogue.network, catalogue.token_keys) = (first.network, first.token_keys);
                 self.revoked_certificates = first.revoked_certificates.into();
-                self.reserved = first.highest_epoch;
+                (self.format, self.reserved) = (first.format, first.highest_epoch);
                 self.edit_members(|members| *members = first.members);
             }
             Body::Start(start) => {
@@ -102,6 +105,7 @@ impl State {
                     self.miss(verdict, appendix.missed.get(id).copied(), place.slot);
                 }
             }
+            Body::Format(format) => self.format = format,
             Body::Reserve(last_epoch) => self.reserved = last_epoch,
             Body::Voters(voters) => self.edit_members(|members| members.voters = voters),
             Body::Joined(edge) => self.edit_members(|members| _ = members.joining.remove(&edge)),
@@ -113,7 +117,7 @@ impl State {
             };
         }
         for (id, why) in &appendix.shortages {
-            self.decide(*id, &Verdict::Refused(Rejection::NoRoom(why.clone())), place.slot);
+            self.decide(*id, &Verdict::Refused(Rejection::InWords(why.clone())), place.slot);
         }
     }
 

@@ -9,6 +9,7 @@ use super::guard::Subject;
 use super::lists::RestOfList;
 use super::memory::MemoryLimit;
 use super::seal::Flaw;
+use crate::format::Format;
 
 fn begin(key: u8) -> Chain {
     Chain::begin(&ArchiveKey::new([key; 32]), Genesis::default(), [0; 12])
@@ -52,6 +53,18 @@ fn a_chain_stops_at_an_entry_that_only_a_later_build_can_read() {
     let later = Later { previous: chain.head().hash, body: Body::Reserve(1), region: 1 };
     let error = chain.push(chain.seal().close(&entry_name(2), &later, [0; 12])).unwrap_err();
     assert_eq!(error.flaw, Flaw::TooNew("unknown field `region`".into()));
+}
+
+#[test]
+fn a_copy_in_a_later_format_is_not_taken_for_one_that_ends_early() {
+    let (key, mut later) = (ArchiveKey::new([1; 32]), begin(1));
+    let next = Format(Format::NEWEST.0 + 1);
+    later.limit_to(next);
+    let later = with(&later, [Body::Format(next), Body::Reserve(1)]);
+    let folder = tempfile::tempdir().unwrap();
+    crate::LocalCopy::open(folder.path()).unwrap().save(&later, 0).unwrap();
+    let error = crate::LocalCopy::chain_in(folder.path(), &key).err().unwrap();
+    assert!(error.to_string().contains("needs a later build"), "{error}");
 }
 
 #[test]

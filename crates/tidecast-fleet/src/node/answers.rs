@@ -16,6 +16,7 @@ use super::state::Node;
 use super::state::calls::{Sent, Shown, Waiting};
 use crate::copy::Notes;
 use crate::error::{Error, Rejection, edge_list};
+use crate::format::Format;
 use crate::history::command::Command;
 use crate::history::edit::Edit;
 use crate::history::entry::Stamp;
@@ -26,13 +27,17 @@ use crate::history::state::State;
 const BATCH_FOR: Duration = Duration::from_millis(10);
 /// The orphans that are sent at a time.
 const ORPHANS_AT_ONCE: usize = 64;
+/// How long the other edges get to say that they can read the format which a call needs.
+const HEAR_FORMATS_FOR: Duration = Duration::from_secs(1);
 /// How long the voters that the operator gives up get to show that they are running.
 const LISTEN_FOR_GIVEN_UP: Duration = Duration::from_secs(1);
 /// How long the rest then get to start a group.
 const GO_ON_TIMEOUT: Duration = Duration::from_secs(8);
 
+/// An orphan may be from a history that had reached a later format. It waits until this one has too.
 fn undecided(Notes { orphans, indexes, .. }: &Notes, state: &State) -> Vec<Request> {
     let open = orphans.iter().filter(|(stamp, _)| state.decided.get(&stamp.id).is_none());
+    let open = open.filter(|(_, edit)| edit.format() <= state.format);
     let mut requests = Vec::from_iter(open.take(ORPHANS_AT_ONCE).cloned().map(Request::orphan));
     requests.iter_mut().for_each(|it| it.intent.indexes.extend(indexes.get(&it.stamp.id).cloned()));
     requests
@@ -51,7 +56,7 @@ impl Node {
         match call {
             Call::CatchUp => self.member.iter_mut().for_each(|member| member.reads.due = now),
             Call::LeaveArchive(archive, ref to) => self.saver.leave_for(archive, to.clone()),
-            Call::Edit(..) | Call::Offer(..) | Call::ContinueWithout(_) => {}
+            Call::Edit(..) | Call::Require(_) | Call::Offer(..) | Call::ContinueWithout(_) => {}
         }
         let waiting = Waiting { call, began: now, sent: Sent::default(), shown: None };
         self.calls.waiting.insert(number, waiting);
@@ -79,6 +84,7 @@ impl Node {
         for Waiting { call, sent, .. } in self.calls.waiting.values_mut() {
             if let Call::Edit(stamp, command) = call
                 && is_open(stamp)
+                && command.format() <= state.format
                 && sent.renew(term, now)
             {
                 requests.push(Request::new(*stamp, Command::clone(command)));
@@ -110,6 +116,14 @@ impl Node {
         let current_at = self.member.as_ref().and_then(|member| member.reads.current_at);
         let has_read = current_at >= Some(waiting.began);
         match &waiting.call {
+            // It has not been sent, since a leader of an earlier build could misread it.
+            Call::Edit(_, command) if command.format() > self.format() => {
+                self.give_up_on_format(command.format(), waiting.began, now).map(Err)
+            }
+            Call::Require(format) if *format > self.format() => {
+                self.give_up_on_format(*format, waiting.began, now).map(Err)
+            }
+            Call::Require(_) => Some(Ok(None)),
             Call::Edit(stamp, it) => {
                 match self.progress(stamp, &it.edit, &mut waiting.shown, now) {
                     Some(Ok((mut outcome, is_everywhere))) => {
@@ -182,6 +196,18 @@ impl Node {
                 Some(Err(Error::CantGoOn(refusal)))
             }
         }
+    }
+
+    /// Fails a call that needs a later format, unless the leader may be about to raise it. A short wait lets an edge
+    /// that has just started hear the others.
+    fn give_up_on_format(&self, needed: Format, began: Time, now: Time) -> Option<Error> {
+        let has_read = self.member.as_ref().is_some_and(|it| it.reads.current_at >= Some(began));
+        if !has_read {
+            return (now - began > CALL_TIMEOUT).then_some(Error::NoQuorum);
+        }
+        let refusal = self.old_format(needed, now);
+        let wait = if refusal.edges.is_empty() { CALL_TIMEOUT } else { HEAR_FORMATS_FOR };
+        (now - began > wait).then(|| refusal.into())
     }
 
     fn still_waiting(&self, now: Time) -> Option<String> {

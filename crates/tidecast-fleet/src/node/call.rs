@@ -9,6 +9,7 @@ use tidecast_wire::ids::EdgeId;
 use tidecast_wire::time::FleetTime;
 
 use crate::archive::Relocation;
+use crate::format::Format;
 use crate::history::command::Command;
 use crate::history::entry::{ArchiveId, Place, Stamp};
 
@@ -22,6 +23,8 @@ pub enum Call {
     Edit(Stamp, Box<Command>),
     /// Ends once the catalogue shows every change that was in force before the call.
     CatchUp,
+    /// Ends once the history has reached this format, and fails if that must wait for the operator.
+    Require(Format),
     /// Ends once the edge has synced that it must use no archive below this one.
     LeaveArchive(ArchiveId, Option<Relocation>),
     /// Has an edge with no leader keep the bans in the committed entries that follow a place, for its next group.

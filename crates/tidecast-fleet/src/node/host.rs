@@ -134,6 +134,8 @@ pub enum Rule {
     TakeOffers,
     /// An edge that no quorum has borne out for 2 s does not trust its time.
     CheckTime,
+    /// The history's format rises only once every edge can read the next.
+    WaitForEveryReader,
 }
 
 pub(super) fn jitter(host: &mut dyn Host, millis: Range<u64>) -> Duration {

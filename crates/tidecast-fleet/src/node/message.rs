@@ -10,6 +10,7 @@ use tidecast_wire::time::{FleetTime, Time};
 
 use super::agreed::{Agreed, Proposal, Version};
 use crate::clock::{Era, Reading};
+use crate::format::Format;
 use crate::history::chain::Summary;
 use crate::history::command::{Command, Intent};
 use crate::history::edit::Edit;
@@ -35,6 +36,8 @@ pub enum Message {
     Entries(Place, Vec<Bytes>),
     /// The first of these entries is not in the chain that ends with the second.
     Lacks(Place, Place),
+    /// The sender can read this format, which its history has yet to reach.
+    Reads(Format),
     /// To be passed on to this edge, which the sender can't reach.
     Forward(EdgeId, Box<Self>),
     /// Passed on from this edge.

@@ -28,6 +28,7 @@ mod reads;
 mod room;
 mod seats;
 mod state;
+mod upgrade;
 mod view;
 
 use std::time::Duration;
@@ -66,9 +67,9 @@ pub const TICK: Duration = Duration::from_millis(50);
 const LEADERLESS_AFTER: Duration = Duration::from_millis(1500);
 
 impl Node {
-    /// A node that starts from what its local copy holds, however old that is.
+    /// A node that starts from what its local copy holds, however old that is. It panics if a later build wrote that.
     pub fn new(id: EdgeId, key: &ArchiveKey, copy: CopyBytes) -> Self {
-        Self::from_copy(id, copy.parse(key), (None, None))
+        Self::from_copy(id, copy.parse(key, None).expect("this build reads it"), (None, None))
     }
 
     pub(crate) fn from_copy(
@@ -95,6 +96,7 @@ impl Node {
             former: Default::default(),
             detours: Default::default(),
             calls: Calls::default(),
+            upgrade: Default::default(),
             fetched_at: None,
             unreadable: None,
             room: Room { memory: memory.map(|it| it.spare), crowd: 0, is_starting: true, disk },
@@ -145,6 +147,7 @@ impl Node {
         }
         self.consider_cold_start(host);
         self.call_former(host);
+        self.say_what_it_reads(host);
         self.plan_detour(host);
         self.campaign_if_due(host);
         self.send_edits(host);
@@ -192,6 +195,7 @@ impl Node {
             Message::Fetch(after) => self.hear_fetch(from, after, u64::MAX, host),
             Message::Entries(after, entries) => self.hear_entries(after, entries, host),
             Message::Lacks(own, theirs) => self.cold_start.note_fork(from, own, theirs),
+            Message::Reads(format) => _ = self.upgrade.words.insert(from, (host.now(), format)),
             Message::Forward(to, message) => self.forward(from, to, message, host),
             Message::Forwarded(..) => {}
         }

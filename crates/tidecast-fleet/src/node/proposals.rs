@@ -54,7 +54,9 @@ impl Node {
         let upkeep = |node: &Self, host: &dyn Host| {
             node.next_reservation(&last).or_else(|| node.next_change_of_members(host))
         };
-        let verdicts = self.next_verdicts(is_started, host);
+        // It comes before the `Start` is confirmed too, as that may wait for an orphan which needs the new format.
+        let raise = self.next_format(host).map(|body| (body, Appendix::default()));
+        let verdicts = raise.or_else(|| self.next_verdicts(is_started, host));
         let (verdicts, appendix) =
             verdicts.or_else(|| self.next_limits(now).filter(|_| is_started)).unzip();
         let body = verdicts.or_else(|| upkeep(self, host).filter(|_| is_started));
@@ -112,6 +114,7 @@ impl Node {
                 // What was in force once must not be lost for want of room.
                 let is_orphan = request.is_orphan || request.is_lost_publish;
                 let decided = (self.verdicts(&state, request, (seen, &served), host))
+                    .and_then(|decided| self.check_format(decided, host.now()))
                     .and_then(|decided| {
                         let growth =
                             Growth { edit: bulk(&state, &decided, &indexes), earlier: bytes };
@@ -125,7 +128,7 @@ impl Node {
                     })
                     .inspect(|_| appendix.indexes.extend(indexes))
                     .inspect(|_| appendix.lists.extend(rest))
-                    .unwrap_or_else(|rejection| vec![Verdict::Refused(rejection)]);
+                    .unwrap_or_else(|rejection| vec![self.refusal(rejection)]);
                 for (id, verdict) in
                     std::iter::successors(Some(id), |id| Some(next_id(*id))).zip(decided)
                 {
@@ -139,6 +142,22 @@ impl Node {
         }
         appendix.in_force = in_force(verdicts.iter().map(|it| &it.1), &served);
         (!verdicts.is_empty()).then_some((Body::Verdicts(verdicts), appendix))
+    }
+
+    /// Edges send no edit that the history can't hold, but the leader may have added to one.
+    fn check_format(&self, verdicts: Vec<Verdict>, now: Time) -> Result<Vec<Verdict>, Rejection> {
+        let needed = verdicts.iter().map(Verdict::format).max().unwrap_or_default();
+        if needed > self.format() {
+            return Err(Rejection::InWords(self.old_format(needed, now).to_string()));
+        }
+        Ok(verdicts)
+    }
+
+    fn refusal(&self, rejection: Rejection) -> Verdict {
+        if rejection.format() > self.format() {
+            return Verdict::Refused(Rejection::InWords(rejection.to_string()));
+        }
+        Verdict::Refused(rejection)
     }
 
     fn verdicts(

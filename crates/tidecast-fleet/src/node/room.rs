@@ -66,7 +66,7 @@ impl Node {
     ) -> Result<(), Rejection> {
         let mut edges = after.members.edges.keys();
         let lack = edges.find_map(|edge| self.lack_of_memory(*edge, (before, after), growth, now));
-        lack.or_else(|| self.lack_of_disk(growth, now)).map(Rejection::NoRoom).map_or(Ok(()), Err)
+        lack.or_else(|| self.lack_of_disk(growth, now)).map(Rejection::InWords).map_or(Ok(()), Err)
     }
 
     /// Each edge holds the whole history, so any one's lack refuses an edit.

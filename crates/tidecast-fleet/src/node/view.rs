@@ -160,6 +160,8 @@ impl Node {
             epoch: epoch.map(|epoch| epoch.sequence),
             unfinished_lists: self.chain.unfinished_lists(),
             applied: self.chain.head().slot,
+            format: self.format(),
+            edges_to_upgrade: self.edges_to_upgrade(now),
             confirmed: self.confirmed().head.slot,
             vouches: self.saver.notes().vouches,
             archive: self.saver.notes().archive,

@@ -19,6 +19,7 @@ use crate::archive::following::Following;
 use crate::copy::LocalCopy;
 use crate::error::Error;
 use crate::history::memory::{MemoryLimit, fits};
+use crate::history::seal::Flaw;
 use crate::node::{Input, Node};
 use crate::transport::certificates;
 use crate::transport::datagram::Clocks;
@@ -78,7 +79,10 @@ fn start(
     if !fits(memory, copy.bytes()) {
         return Err(no_room());
     }
-    let parsed = copy.read()?.parse_within(&key, memory).ok_or_else(no_room)?;
+    let parsed = copy.read()?.parse(&key, memory).map_err(|flaw| match flaw {
+        Flaw::NoRoom => no_room(),
+        other => copy.unusable(&other),
+    })?;
     let node = Node::from_copy(config.id, parsed, (memory, copy.room()));
     let node = node.among(config.peers.iter().map(|peer| peer.id));
     let node = node.placing_in(config.channels.group_range(config.console_address.ip()));

@@ -18,7 +18,7 @@ async fn takes(cluster: &Cluster, through: u16, prefix: &str, count: usize) -> b
         match cluster.edge(through).edit(stamp, list.clone()).await {
             Ok(_) => return true,
             Err(Error::NoQuorum) => {}
-            Err(Error::Rejected(Rejection::NoRoom(why))) if why.contains("edge 2's") => {
+            Err(Error::Rejected(Rejection::InWords(why))) if why.contains("edge 2's") => {
                 return false;
             }
             Err(other) => panic!("{other}"),

@@ -199,7 +199,7 @@ impl Server {
                 let head = |place| Head { place, members: fleet.known_members() };
                 reply(send, agreed(fleet.seen().boxed()).await.map(head)).await
             }
-            Request::Confirmed { after } => {
+            Request::Confirmed { after, .. } => {
                 reply(
                     send,
                     agreed(fleet.confirmed_after(after).boxed())
@@ -208,8 +208,8 @@ impl Server {
                 )
                 .await
             }
-            Request::OwnCopy { after } => reply(send, self.own_copy(after).await).await,
-            Request::LeaveArchive { next, place } => {
+            Request::OwnCopy { after, .. } => reply(send, self.own_copy(after).await).await,
+            Request::LeaveArchive { next, place, .. } => {
                 reply(send, self.leave_archive(next, place).await).await
             }
             Request::Offer { after, sealed } => {
@@ -333,7 +333,7 @@ impl Server {
                 confirm(send, self.edit(stamp, Edit::AddEdge(edge))).await
             }
             Request::RemoveEdge { edge } => confirm(send, fleet.remove_edge(edge).boxed()).await,
-            Request::ContinueWithout { edges } => {
+            Request::ContinueWithout { edges, .. } => {
                 reply(send, agreed(fleet.continue_without(edges).boxed()).await.map(|()| Done {}))
                     .await
             }
@@ -361,6 +361,11 @@ impl Server {
         }
         if request.reads_catalogue() {
             agreed(self.fleet.catch_up().boxed()).await?;
+        }
+        if request.reads().is_some_and(|reads| reads < self.fleet.committed().format) {
+            return Err(refused(format!(
+                "this command is too old to read the fleet's history. Upgrade it to Tidecast {VERSION}"
+            )));
         }
         if caller.role() == Some(Role::Studio) {
             self.check_studio(&caller.prefix(), request)?;
@@ -447,6 +452,7 @@ async fn agreed<T>(change: Change<'_, T>) -> Answer<T> {
             Failure::NameTaken { name, object }
         }
         tidecast_fleet::Error::Rejected(_)
+        | tidecast_fleet::Error::OldFormat(_)
         | tidecast_fleet::Error::CantGoOn(_)
         | tidecast_fleet::Error::ShutOut(_) => refused(error),
         _ => Failure::NotNow(error.to_string()),

@@ -8,6 +8,7 @@ pub mod leader;
 pub mod member;
 pub mod saver;
 pub mod served;
+pub mod upgrade;
 
 use tidecast_wire::catalogue::groups::GroupRange;
 use tidecast_wire::ids::EdgeId;
@@ -21,6 +22,7 @@ use self::leader::Leader;
 use self::member::Member;
 use self::saver::Saver;
 use self::served::Served;
+use self::upgrade::Upgrade;
 use super::message::Room;
 use crate::clock::Clock;
 use crate::history::chain::{BadEntry, Chain};
@@ -51,6 +53,7 @@ pub struct Node {
     pub(super) former: FormerEdges,
     pub(super) detours: Detours,
     pub(super) calls: Calls,
+    pub(super) upgrade: Upgrade,
     pub(super) fetched_at: Option<Time>,
     /// The last entry that another edge sent, if the chain would not take it.
     pub(super) unreadable: Option<BadEntry>,

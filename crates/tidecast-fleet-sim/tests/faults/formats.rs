@@ -1,0 +1,147 @@
+//! Fleets whose edges run different builds.
+
+use tidecast_fleet::{Format, Genesis, Members, OldFormat};
+use tidecast_wire::time::Time;
+
+use crate::support::*;
+
+/// A fleet that version 0.6 has founded, and runs.
+fn old_fleet(edges: usize) -> Cluster {
+    let members = Members::first((0..edges).map(edge));
+    let genesis = Genesis { members, format: Format::V0_6, ..Genesis::default() };
+    let mut fleet = Cluster::new(1, genesis, Time(s(1000.0)));
+    fleet.machines.iter_mut().for_each(|machine| machine.reads = Format::V0_6);
+    fleet.start_all();
+    fleet.settle();
+    fleet
+}
+
+#[track_caller]
+fn upgrade(fleet: &mut Cluster, edges: impl IntoIterator<Item = usize>) {
+    for index in edges {
+        fleet.machines[index].reads = Format::V0_7;
+        fleet.restart(index);
+        fleet.settle();
+    }
+}
+
+fn is_in(fleet: &Cluster, format: Format) -> bool {
+    fleet.running().all(|index| fleet.status(index).format == format)
+}
+
+#[track_caller]
+fn rises(fleet: &mut Cluster) {
+    assert!(fleet.run_until(s(10.0), |fleet| is_in(fleet, Format::V0_7)));
+    fleet.settle();
+}
+
+/// The edges that are named in the refusal of a command that needs the new format.
+#[track_caller]
+fn named(fleet: &mut Cluster, asked: usize) -> Vec<u16> {
+    match fleet.call(asked, Call::Require(Format::V0_7)) {
+        Err(Error::OldFormat(OldFormat { edges, .. })) => edges.iter().map(|it| it.0).collect(),
+        other => panic!("{other:?}"),
+    }
+}
+
+#[test]
+fn a_new_fleet_begins_in_the_newest_format() {
+    let mut fleet = fleet(3);
+    assert_eq!(fleet.node(0).chain().first_state().unwrap().format, Format::NEWEST);
+    fleet.call(0, Call::Require(Format::NEWEST)).unwrap();
+}
+
+#[test]
+fn the_format_rises_with_the_last_edge_even_if_that_has_no_vote() {
+    let mut fleet = old_fleet(11);
+    let last = (0..11).find(|it| !fleet.status(0).voters.contains(&EdgeId(*it as u16))).unwrap();
+    upgrade(&mut fleet, (0..11).filter(|index| *index != last));
+    fleet.confirm(revoke("thief"));
+    fleet.holds_for(30.0, |fleet| is_in(fleet, Format::V0_6) && fleet.serves(last));
+    assert_eq!(named(&mut fleet, 0), [last as u16]);
+    upgrade(&mut fleet, [last]);
+    rises(&mut fleet);
+    fleet.call(last, Call::Require(Format::V0_7)).unwrap();
+    fleet.keeps_out("thief");
+}
+
+#[test]
+fn an_edge_under_an_old_leader_names_just_the_old_edges() {
+    let mut fleet = old_fleet(5);
+    let [leader, old, first, second, third] = fleet.roles();
+    upgrade(&mut fleet, [first, second, third]);
+    assert_eq!(fleet.leader(), Some(leader));
+    let mut expected = [leader as u16, old as u16];
+    expected.sort_unstable();
+    assert_eq!(named(&mut fleet, first), expected);
+}
+
+#[test]
+fn a_dead_edge_holds_the_format_back_until_it_is_removed() {
+    let mut fleet = old_fleet(3);
+    upgrade(&mut fleet, [2]);
+    fleet.stop(2);
+    for index in [0, 1] {
+        fleet.machines[index].reads = Format::V0_7;
+        fleet.restart(index);
+    }
+    fleet.settle();
+    fleet.holds_for(30.0, |fleet| is_in(fleet, Format::V0_6));
+    assert_eq!(named(&mut fleet, 0), [2]);
+    fleet.confirm(Edit::RemoveEdge(EdgeId(2)));
+    rises(&mut fleet);
+}
+
+#[test]
+fn an_edge_that_was_put_back_or_has_yet_to_join_holds_the_format_back() {
+    let mut fleet = old_fleet(3);
+    upgrade(&mut fleet, [0]);
+    fleet.machines[0].reads = Format::V0_6;
+    fleet.restart(0);
+    fleet.settle();
+    upgrade(&mut fleet, [1, 2]);
+    assert_eq!(named(&mut fleet, 1), [0]);
+    let new = fleet.add_machine();
+    fleet.confirm(Edit::AddEdge(edge(new)));
+    upgrade(&mut fleet, [0]);
+    assert_eq!(named(&mut fleet, 1), [new as u16]);
+    fleet.start(new);
+    rises(&mut fleet);
+}
+
+#[test]
+fn the_format_waits_for_the_archive() {
+    let mut fleet = old_fleet(3);
+    fleet.set_archive_up(false);
+    upgrade(&mut fleet, 0..3);
+    assert!(named(&mut fleet, 0).is_empty());
+    fleet.set_archive_up(true);
+    rises(&mut fleet);
+}
+
+#[test]
+fn an_old_build_that_meets_a_raised_history_serves_nobody_and_says_why() {
+    let mut fleet = old_fleet(3);
+    let disk = fleet.machines[2].disk.clone();
+    upgrade(&mut fleet, 0..3);
+    rises(&mut fleet);
+    fleet.machines[2].reads = Format::V0_6;
+    fleet.restart_with(2, disk);
+    fleet.confirm(revoke("thief"));
+    fleet.holds_for(30.0, |fleet| !fleet.serves(2) && fleet.serves(0) && fleet.serves(1));
+    assert!(fleet.status(2).waiting_for.unwrap().contains("needs a later build"));
+    upgrade(&mut fleet, [2]);
+    fleet.keeps_out("thief");
+}
+
+#[test]
+fn a_fleet_that_is_restored_from_before_its_upgrade_rises_again_with_its_later_ban() {
+    let mut fleet = old_fleet(3);
+    let disks = Vec::from_iter(fleet.machines.iter().map(|machine| machine.disk.clone()));
+    upgrade(&mut fleet, 0..3);
+    rises(&mut fleet);
+    fleet.confirm(revoke("thief"));
+    (0..3).zip(disks).for_each(|(index, disk)| fleet.restart_with(index, disk));
+    fleet.keeps_out("thief");
+    assert!(is_in(&fleet, Format::V0_7));
+}
