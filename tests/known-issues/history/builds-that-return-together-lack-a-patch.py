@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """Two builds that are published again at the same time don't get back the patches between them.
 
 1. Publish two builds, and withdraw both.
@@ -12,7 +11,8 @@ import os
 import signal
 from pathlib import Path
 
-from moving_lib import CONTROL, main, need, until
+from harness import CONTROL, need, until, verdict
+from harness.lab import Lab
 
 
 def publish(build):
@@ -53,4 +53,4 @@ def case(lab):
     return any(withdrawn()), f"{sum(withdrawn())} of {len(withdrawn())} titles are withdrawn"
 
 
-main(case)
+verdict(*case(Lab()))

@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """A lost release time that has passed is called a lapsed ban, though it would keep the title from nobody.
 
 1. Publish a title for release soon, and take a snapshot of the edges.
@@ -11,8 +10,9 @@ Expected: that and `status` exit 0, since the title is out in either history. CO
 import time
 from pathlib import Path
 
-from moving_lib import CONTROL, main, need, sh
-from returning_lib import admin, date
+from harness import CONTROL, need, sh, verdict
+from harness.commands import date
+from harness.lab import Lab
 
 
 def case(lab):
@@ -20,7 +20,7 @@ def case(lab):
     lab.bring_up(0, 1, 2)
     Path("game.bin").write_bytes(b"game" * 1000)
     due = int(time.time()) + 25
-    admin(lab, "publish", "game.bin", "--name", "game", "--unchecked", "--release-at", date(due))
+    lab.admin("publish", "game.bin", "--name", "game", "--unchecked", "--release-at", date(due))
     hosts = "host-0", "host-1", "host-2"
     lab.back_up(*hosts)
     sh("mv", "fleet.archive", "away")
@@ -39,4 +39,4 @@ def case(lab):
     return "took access away" in first.text + again.text + last.text, codes
 
 
-main(case)
+verdict(*case(Lab()))

@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """`publish` fails while the fleet serves, if half of the edges that keep titles are down.
 
 1. Start two edges that serve, and one that only votes.
@@ -9,7 +8,9 @@ Expected: most voters are up, so the title is published.
 
 from pathlib import Path
 
-from moving_lib import CONTROL, last_line, main, need
+from harness import CONTROL, need, verdict
+from harness.commands import last_line
+from harness.lab import Lab
 
 
 def case(lab):
@@ -24,4 +25,4 @@ def case(lab):
     return result.code != 0, last_line(result)
 
 
-main(case)
+verdict(*case(Lab()))

@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """A publish that names a release time does not settle a lost postponement, if the title already has that time.
 
 1. Publish a title for release in an hour, and take a snapshot of the edges.
@@ -11,8 +10,9 @@ Expected: it exits 0, since the operator has chosen a time since. CONTROL=1 name
 import time
 from pathlib import Path
 
-from moving_lib import CONTROL, main, need, sh
-from returning_lib import admin, date
+from harness import CONTROL, need, sh, verdict
+from harness.commands import date
+from harness.lab import Lab
 
 
 def case(lab):
@@ -20,7 +20,7 @@ def case(lab):
     lab.bring_up(0, 1, 2)
     Path("game.bin").write_bytes(b"game" * 1000)
     due, publish = int(time.time()) + 3600, ("publish", "game.bin", "--name", "game", "--unchecked", "--release-at")
-    admin(lab, *publish, date(due))
+    lab.admin(*publish, date(due))
     hosts = "host-0", "host-1", "host-2"
     lab.back_up(*hosts)
     sh("mv", "fleet.archive", "away")
@@ -34,4 +34,4 @@ def case(lab):
     return "took access away" in again.text, f"the publish exits {again.code}"
 
 
-main(case)
+verdict(*case(Lab()))

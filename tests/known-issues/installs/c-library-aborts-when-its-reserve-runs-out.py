@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """The C library ends its application, if portable receivers need more than its reserve once memory has run out.
 
 A launcher has taken all that its limit allows, and goes on making receivers.
@@ -9,8 +8,8 @@ import signal
 import subprocess
 from pathlib import Path
 
-from c_lib import flags, start_real_fleet
-from folders_lib import CONTROL, bug, fine, main, need, sh
+from harness import CONTROL, bug, fine, need
+from harness.c_library import build_launcher, start_fleet
 
 LAUNCHER = """
 #include <stdlib.h>
@@ -33,10 +32,15 @@ NO_MEMORY = 16
 
 
 def body():
-    start_real_fleet()
-    Path("launcher.c").write_text(LAUNCHER)
-    sh("cc", "launcher.c", *flags(), "-o", "launcher")
-    command = ["prlimit", "--core=0", "./launcher", Path("real/console.toml").read_text(), "10" if CONTROL else "99999"]
+    start_fleet()
+    build_launcher(LAUNCHER)
+    command = [
+        "prlimit",
+        "--core=0",
+        "./launcher",
+        Path("fleet/console.toml").read_text(),
+        "10" if CONTROL else "99999",
+    ]
     done = subprocess.run(command, capture_output=True, text=True, check=False)
     if done.returncode == -signal.SIGABRT and "memory allocation" in done.stderr:
         bug(f"the application was ended: {done.stderr.splitlines()[0]}")
@@ -44,4 +48,4 @@ def body():
     fine("the application lived")
 
 
-main(body)
+body()

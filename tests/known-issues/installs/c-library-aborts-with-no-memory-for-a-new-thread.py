@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """The C library ends its application, if the last bytes of memory go just as one of its threads starts.
 
 The library looks for room just before, so the moment is short. A preloaded `calloc` hits it, and fails
@@ -9,8 +8,9 @@ Expected: the download finishes or gives an error. With CONTROL=1 nothing is pre
 import signal
 from pathlib import Path
 
-from c_lib import prepare, publish_pack, start_example
-from folders_lib import CONTROL, bug, end, fine, main, need, sh
+from harness import CONTROL, bug, fine, need, sh
+from harness.c_library import build_example, publish_pack, start_example, start_fleet
+from harness.folders import end
 
 NO_MEMORY = """
 #include <pthread.h>
@@ -23,8 +23,9 @@ void *calloc(size_t count, size_t size) { return is_starved ? 0 : __libc_calloc(
 
 
 def body():
-    prepare()
-    publish_pack()
+    build_example()
+    lab = start_fleet()
+    publish_pack(lab)
     Path("starve.c").write_text(NO_MEMORY)
     sh("cc", "-shared", "-fPIC", "starve.c", "-o", "starve.so")
     code, words = end(start_example(*[] if CONTROL else ["env", "LD_PRELOAD=./starve.so"]))
@@ -34,4 +35,4 @@ def body():
     fine("the application lived")
 
 
-main(body)
+body()

@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """A folder that was copied elsewhere, without its record or its attributes, is not rolled back exactly.
 
 Expected: the file that only the later build has is gone. With CONTROL=1 the folder is not copied.
@@ -6,7 +5,8 @@ Expected: the file that only the later build has is gone. With CONTROL=1 the fol
 
 from pathlib import Path
 
-from folders_lib import CONTROL, MB, bug, fine, get, install, main, need, noise, publish, write
+from harness import CONTROL, MB, bug, fine, need, noise
+from harness.folders import get, install, publish, up, write
 
 
 def body():
@@ -24,4 +24,5 @@ def body():
     fine("the folder is the earlier build")
 
 
-main(body)
+up.start()
+body()

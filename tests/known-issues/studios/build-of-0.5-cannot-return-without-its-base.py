@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """A build that 0.5 has withdrawn can't be published again while the build that it was patched from is gone too.
 
 Version 0.5 publishes two builds and withdraws both. The fleet is upgraded, and the second is published again.
@@ -10,26 +9,34 @@ Expected (studios.md): publishing the same folder again brings back a withdrawn 
 import os
 from pathlib import Path
 
-from studio_lib import CONTROL, Fleet, last_line, main, make_build, need, wait_for
+from harness import CONTROL, PROGRAM, need, verdict, wait_for
+from harness.commands import last_line
+from harness.folders import small_game, up
 
 
-def case(program):
-    fleet, versions = Fleet(os.environ["TIDECAST_0_5"]), ["1.0", "1.1"]
+def studio(*words):
+    up.must(*words, "--fleet", "ci")
+
+
+def case():
+    up.program = os.environ["TIDECAST_0_5"]
+    up.start()
+    up.admin("certificate issue-studio kestrel --dir ci")
+    versions = ["1.0", "1.1"]
     for version in versions:
-        fleet.publish(make_build(version, version), f"kestrel-{version}")
+        studio("publish", small_game(version), "--name", f"kestrel-{version}")
     for version in versions:
-        fleet.ci_ok("withdraw", f"kestrel-{version}")
+        studio("withdraw", f"kestrel-{version}")
     # The upgrade would keep any index that it still found.
     wait_for(lambda: not any(it.is_file() for it in Path("fleet").rglob("data")), 120, "the edge to free the builds")
-    fleet.up.terminate()
-    fleet.up.wait()
-    fleet.program = program
-    fleet.start()
+    up.stop()
+    up.program = PROGRAM
+    up.start()
     if CONTROL:
-        fleet.publish("1.0", "kestrel-1.0")
-    done = fleet.ci("publish", "1.1", "--name", "kestrel-1.1")
-    need(done.returncode == 0 or "never changes its bytes" in done.stderr, last_line(done))
-    return done.returncode != 0, last_line(done)
+        studio("publish", "1.0", "--name", "kestrel-1.0")
+    done = up.run("publish", "1.1", "--name", "kestrel-1.1", "--fleet", "ci")
+    need(done.code == 0 or "never changes its bytes" in done.text, last_line(done))
+    return done.code != 0, last_line(done)
 
 
-main(case)
+verdict(*case())

@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """A build that 0.5 has withdrawn needs `--from` to come back, if an old base's branch has moved on since.
 
 Version 0.5 publishes five builds while `kestrel-live` names the first. The patches back to that have the same bytes.
@@ -10,28 +9,36 @@ Expected (studios.md): publishing the same folder again brings back a withdrawn 
 import os
 from pathlib import Path
 
-from studio_lib import CONTROL, Fleet, last_line, main, make_build, need, wait_for
+from harness import CONTROL, PROGRAM, need, verdict, wait_for
+from harness.commands import last_line
+from harness.folders import small_game, up
 
 
-def case(program):
-    fleet, versions = Fleet(os.environ["TIDECAST_0_5"]), [f"1.{nth}" for nth in range(5)]
+def studio(*words):
+    up.must(*words, "--fleet", "ci")
+
+
+def case():
+    up.program = os.environ["TIDECAST_0_5"]
+    up.start()
+    up.admin("certificate issue-studio kestrel --dir ci")
+    versions = [f"1.{nth}" for nth in range(5)]
     for version in versions:
-        fleet.publish(make_build(version, version), f"kestrel-{version}")
+        studio("publish", small_game(version), "--name", f"kestrel-{version}")
         if version == "1.0":
-            fleet.ci_ok("branch", "set", "kestrel-live", "kestrel-1.0")
-    fleet.ci_ok("branch", "set", "kestrel-live", "kestrel-1.3")
-    fleet.ci_ok("withdraw", "kestrel-1.4")
+            studio("branch", "set", "kestrel-live", "kestrel-1.0")
+    studio("branch", "set", "kestrel-live", "kestrel-1.3")
+    studio("withdraw", "kestrel-1.4")
     # The upgrade would keep any index that it still found.
-    index = fleet.titles()["kestrel-1.4"]["object"]
+    index = up.titles()["kestrel-1.4"]["object"]
     wait_for(lambda: not any(Path("fleet").rglob(f"{index}*")), 120, "the edge to free the index")
-    fleet.up.terminate()
-    fleet.up.wait()
-    fleet.program = program
-    fleet.start()
+    up.stop()
+    up.program = PROGRAM
+    up.start()
     bases = [f"--from=kestrel-{it}" for it in reversed(versions[:-1])] if CONTROL else []
-    done = fleet.ci("publish", "1.4", "--name", "kestrel-1.4", *bases)
-    need(done.returncode == 0 or "never changes its bytes" in done.stderr, last_line(done))
-    return done.returncode != 0, last_line(done)
+    done = up.run("publish", "1.4", "--name", "kestrel-1.4", *bases, "--fleet", "ci")
+    need(done.code == 0 or "never changes its bytes" in done.text, last_line(done))
+    return done.code != 0, last_line(done)
 
 
-main(case)
+verdict(*case())

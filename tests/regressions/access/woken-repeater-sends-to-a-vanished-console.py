@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """A repeater that was paused starts sending again to a console that vanished long before.
 
 1. A home with no multicast downloads through a repeater.
@@ -12,16 +11,21 @@ import re
 import signal
 import time
 
-from access_lib import CONTROL, NET, Fleet, Get, T, bug, good, host, sh, spawn, until, void
+from harness import CONTROL, MB, bug, fine, give_up, sh, until, wait_for
+from harness.bridge import host, v4
+from harness.consoles import Get
+from harness.provider import Provider
 
-fleet, home = Fleet(), host(10, multicast=False)
-fleet.name_repeaters(f"{NET}20:2268")
-repeater = spawn(host(20), f"{T} repeater --upstream eth0 --serve {NET}0/24", "repeater.log")
-fleet.publish("game", 64 * 1024)
-neighbour = Get(host(11), "game", fleet.token("neighbour"), "--max-rate 6Mbit")  # It keeps the channel going.
-get = Get(home, "game", fleet.token("player"), "--max-rate 10Mbit")
-if not until(lambda: "repeater" in get.said(), 20):
-    void(f"the console did not use the repeater: {get.last_words()}")
+lab = Provider(slowest="10Mbit", fastest="50Mbit").found(1)
+home = host("home", 200)
+sh("bridge link set dev p-home mcast_flood off")
+lab.set_map(more=f'repeaters = ["{v4(130)}:2268"]')
+repeater = lab.start_repeater(host("repeater", 130))
+lab.title("game", 64 * MB)
+neighbour = Get(lab, host("neighbour", 201), "game", "--max-rate 6Mbit")  # It keeps the channel going.
+token = lab.token("player")
+get = Get(lab, home, "game", "--max-rate 10Mbit", token)
+wait_for(lambda: "provider's repeater" in get.log(), 20, "the console to use the repeater")
 time.sleep(2)
 if not CONTROL:
     repeater.send_signal(signal.SIGSTOP)
@@ -32,20 +36,20 @@ repeater.send_signal(signal.SIGCONT)
 time.sleep(1.5)
 sh(
     "nft 'table ip watch { chain in { type filter hook prerouting priority 0; udp sport 2268 meta length gt 1000 counter; }; }'",
-    home,
+    on=home,
 )
 
 
 def count():
-    return int(re.search(r"packets (\d+)", sh("nft list table ip watch", home))[1])
+    return int(re.search(r"packets (\d+)", sh("nft list table ip watch", on=home))[1])
 
 
 time.sleep(8)
 if neighbour.process.poll() is not None:
-    void("the channel did not last")
+    give_up("the channel did not last")
 if late := count():
     bug(f"The repeater sent {late} channel packets to a console 16 to 25 s after it had vanished.")
-Get(home, "game", "player.token", "--max-rate 10Mbit")
+Get(lab, home, "game", "--max-rate 10Mbit", token)
 if not until(count, 20):
     bug("The repeater serves no new console.")
-good("The repeater sent the vanished console nothing, and served a new one.")
+fine("The repeater sent the vanished console nothing, and served a new one.")

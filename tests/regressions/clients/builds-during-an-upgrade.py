@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """A fleet of 0.5 is upgraded one edge at a time, and at each step the commands of both versions publish a preload, put a
 build off and withdraw it. A build's parts must follow it throughout. At the end, a preload that 0.5 published is withdrawn
 after its base, and must come back from its folder. That used to be refused.
@@ -6,16 +5,18 @@ after its base, and must come back from its folder. That used to be refused.
 
 import json
 import os
+import signal
 from pathlib import Path
 
-import clients_lib as lib
+from harness import PROGRAM, sh, verdict
+from harness.provider import Provider
 
-NEW, OLD, PACK = lib.T, os.environ["TIDECAST_0_5"], os.urandom(200_000)
+NEW, OLD, PACK = PROGRAM, os.environ["TIDECAST_0_5"], os.urandom(200_000)
 faults: list[str] = []
 
 
 def run(program: str, command: str) -> str:
-    return lib.sh(f"{program} {command} --fleet fleet")
+    return sh(f"{program} {command} --fleet fleet")
 
 
 def publish(program: str, build: str, options: str) -> None:
@@ -31,7 +32,7 @@ def expect(build: str, field: str, count: int) -> None:
 
 
 def installs(branch: str, build: str) -> bool:
-    lib.sh(f"{NEW} get {branch} -o {branch} --fleet fleet --unicast-only --timeout 20s", check=False)
+    sh(f"{NEW} get {branch} -o {branch} --fleet fleet --unicast-only --timeout 20s", check=False)
     return Path(branch, "pack").exists() and Path(branch, "pack").read_bytes() == build.encode() + PACK
 
 
@@ -48,19 +49,19 @@ def season(program: str, game: str) -> None:
         faults.append(f"{game}-2 does not install")
 
 
-lib.T = OLD
-lib.fleet()
-lib.T = NEW
+lab = Provider()
+lab.program = OLD
+lab.found(3)
+lab.program = NEW
 for edge, step in enumerate("abcd"):
     season(OLD, f"old-{step}")
     season(NEW, f"new-{step}")
-    if edge in lib.EDGES:
-        lib.EDGES[edge].terminate()
-        lib.EDGES[edge].wait()
-        lib.start_edge(edge)
-        lib.admin("status --wait 1m")
+    if edge in lab.edges:
+        lab.stop(edge, how=signal.SIGTERM)
+        lab.start(edge)
+        lab.admin("status --wait 1m")
 run(NEW, "withdraw old-a-2")
-lib.sh(f"rm -r old-a-live*; {NEW} publish old-a-2 --name old-a-2 --preload --fleet fleet", check=False)
+sh(f"rm -r old-a-live*; {NEW} publish old-a-2 --name old-a-2 --preload --fleet fleet", check=False)
 if not installs("old-a-live", "old-a-2"):
     faults.append("the preload of 0.5 does not come back")
-lib.verdict(bool(faults), f"faults: {faults}")
+verdict(bool(faults), f"faults: {faults}")

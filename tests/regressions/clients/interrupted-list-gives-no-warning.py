@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """A `revoke` of a long list is killed after its first parts. `status` should then warn that the list is half done.
 CONTROL=1 lets it finish.
 """
@@ -8,13 +7,14 @@ import subprocess
 import time
 from pathlib import Path
 
-import clients_lib as lib
+from harness import CONTROL, give_up, verdict, wait_for
+from harness.provider import Provider
 
 CONSOLES = 500_000
 
 
 def entries():
-    return lib.status()["edges"][0]["report"]["fleet"]["applied"]
+    return lab.status()["edges"][0]["report"]["fleet"]["applied"]
 
 
 def has_begun():
@@ -22,19 +22,19 @@ def has_begun():
     command.send_signal(signal.SIGCONT)
     time.sleep(0.1)
     command.send_signal(signal.SIGSTOP)
-    return entries() > before + 1 and lib.admin("revocations").split()
+    return entries() > before + 1 and lab.admin("revocations", quiet=True).out.split()
 
 
-lib.fleet(edges=3)
+lab = Provider().found(3)
 Path("list").write_text("".join(f"console-{n}\n" for n in range(CONSOLES)))
 before = entries()
-command = subprocess.Popen([lib.T, "revoke", "--fleet", "fleet", "--file", "list"], stderr=subprocess.DEVNULL)
-if not lib.CONTROL:
-    lib.until(has_begun, 120, "the first parts")
+command = subprocess.Popen([lab.program, "revoke", "--fleet", "fleet", "--file", "list"], stderr=subprocess.DEVNULL)
+if not CONTROL:
+    wait_for(has_begun, 120, "the first parts")
     command.kill()
 command.wait()
-revoked, warnings = len(lib.admin("revocations").split()), lib.status()["warnings"]
-if (revoked == CONSOLES) != lib.CONTROL:
-    lib.give_up(f"{revoked} of {CONSOLES} are revoked")
+revoked, warnings = len(lab.admin("revocations", quiet=True).out.split()), lab.status()["warnings"]
+if (revoked == CONSOLES) != CONTROL:
+    give_up(f"{revoked} of {CONSOLES} are revoked")
 is_warned = any("revoke" in warning for warning in warnings)
-lib.verdict(is_warned == lib.CONTROL, f"{revoked} of {CONSOLES} are revoked, with warnings {warnings}")
+verdict(is_warned == CONTROL, f"{revoked} of {CONSOLES} are revoked, with warnings {warnings}")

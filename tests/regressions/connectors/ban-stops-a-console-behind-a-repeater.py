@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """Every kind of ban must stop a console whose channels come through a repeater.
 
 1. Fourteen homes with no multicast download through one repeater, two for each of seven tokens.
@@ -13,30 +12,17 @@ import os
 import threading
 import time
 
-from connectors_lib import (
-    CONTROL,
-    EDGES,
-    Bans,
-    Get,
-    fleet,
-    give_up,
-    host,
-    set_map,
-    sh,
-    sniff,
-    start_repeater,
-    until,
-    v4,
-    v6,
-    verdict,
-    without_multicast,
-)
+from harness import CONTROL, give_up, verdict, wait_for
+from harness.bridge import host, sniff, v4, v6, without_multicast
+from harness.consoles import Get
+from harness.logins import Bans
+from harness.provider import Provider
 
 six = os.environ.get("FAMILY") == "6"
-fleet(3, dual=six, slowest="2Mbit", fastest="4Mbit")
-set_map(more=f'repeaters = ["{f"[{v6(130)}]" if six else v4(130)}:2268"]')
-start_repeater(host("repeater", 130, ipv6=six))
-bans = Bans(30 << 20)
+lab = Provider(dual=six, slowest="2Mbit", fastest="4Mbit").found(3)
+lab.set_map(more=f'repeaters = ["{f"[{v6(130)}]" if six else v4(130)}:2268"]')
+lab.start_repeater(host("repeater", 130, ipv6=six))
+bans = Bans(lab, 30 << 20)
 who = [(kind, is_deaf) for is_deaf in (False, True) for kind in bans.KINDS]
 tunnelled, gained = {}, {}
 for n, it in enumerate(who):
@@ -52,18 +38,16 @@ def note(at, source, to, protocol, port, payload):
 sniff("repeater", note)
 tokens = bans.tokens(30)
 consoles = {
-    it: Get(f"h{n}", it[0], "--wait --max-rate 2Mbit", token=None if CONTROL else tokens[it[0]])
+    it: Get(lab, f"h{n}", it[0], "--wait --max-rate 2Mbit", token=None if CONTROL else tokens[it[0]])
     for n, it in enumerate(who)
 }
-until(
+wait_for(
     lambda: all("provider's repeater" in it.log() for it in consoles.values()), 18, "the consoles to use the repeater"
 )
-for e in EDGES:
-    sh(
-        "nft 'table inet wall { chain in { type filter hook input priority 0; meta l4proto udp @th,64,72 0xc01a1a1a1a00006b3f accept;"
-        f" meta l4proto ipv6-icmp accept; ip saddr {v4(207)}-{v4(213)} drop; ip6 saddr {v6(207)}-{v6(213)} drop; }}; }}'",
-        on=f"edge{e}",
-    )
+lab.drop_at_edges(
+    "meta l4proto udp @th,64,72 0xc01a1a1a1a00006b3f accept; meta l4proto ipv6-icmp accept;"
+    f" ip saddr {v4(207)}-{v4(213)} drop; ip6 saddr {v6(207)}-{v6(213)} drop;"
+)
 
 
 def watch():

@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """Every kind of ban must stop a console that has no connection, and gets its keys by its key pass alone.
 
 1. Seven consoles are members of channels. The edges then hear nothing from them but their key passes.
@@ -14,13 +13,17 @@ import re
 import threading
 import time
 
-from connectors_lib import CONTROL, EDGES, Bans, Get, fleet, give_up, host, sh, sniff, until, v4, verdict
+from harness import CONTROL, give_up, verdict, wait_for
+from harness.bridge import host, sniff, v4
+from harness.consoles import Get
+from harness.logins import Bans
+from harness.provider import Provider
 
 ASK, ANSWER = (bytes.fromhex("c01a1a1a1a0000") + it for it in (b"k?", b"k!"))
 # Answers are sealed, but one with a key also has the next pass, whose secret and two tags take this much alone.
 LEAST_WITH_KEY = len(ANSWER) + 64
-fleet(3, slowest="2Mbit", fastest="4Mbit")
-bans = Bans(30 << 20)
+lab = Provider(slowest="2Mbit", fastest="4Mbit").found(3)
+bans = Bans(lab, 30 << 20)
 asked, answered, refused, gained = ({kind: [] for kind in bans.KINDS} for _ in range(4))
 for n, kind in enumerate(bans.KINDS):
 
@@ -33,16 +36,11 @@ for n, kind in enumerate(bans.KINDS):
     sniff(host(f"h{n}", 200 + n), note, multicast=False)
 tokens = bans.tokens(35)
 consoles = {
-    kind: Get(f"h{n}", kind, "--wait --max-rate 2Mbit", token=None if CONTROL else tokens[kind])
+    kind: Get(lab, f"h{n}", kind, "--wait --max-rate 2Mbit", token=None if CONTROL else tokens[kind])
     for n, kind in enumerate(bans.KINDS)
 }
-until(lambda: all(re.search(r"on \d+ layer", it.log()) for it in consoles.values()), 15, "the consoles to join")
-for e in EDGES:
-    sh(
-        f"nft 'table inet wall {{ chain in {{ type filter hook input priority 0; meta l4proto udp @th,64,72 0x{ASK.hex()} accept;"
-        f" ip saddr {v4(200)}-{v4(210)} drop; }}; }}'",
-        on=f"edge{e}",
-    )
+wait_for(lambda: all(re.search(r"on \d+ layer", it.log()) for it in consoles.values()), 15, "the consoles to join")
+lab.drop_at_edges(f"meta l4proto udp @th,64,72 0x{ASK.hex()} accept; ip saddr {v4(200)}-{v4(210)} drop;")
 
 
 def watch():
@@ -55,7 +53,7 @@ def watch():
 
 
 threading.Thread(target=watch, daemon=True).start()
-until(lambda: all(answered.values()), 30, "every console to use its pass")
+wait_for(lambda: all(answered.values()), 30, "every console to use its pass")
 if not CONTROL:
     bans.impose()
 time.sleep(bans.due + 38 - time.time())

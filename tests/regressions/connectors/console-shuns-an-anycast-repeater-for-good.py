@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """When an anycast route moves, a console can't leave its layers, and then never uses either healthy repeater again.
 
 1. Two repeaters share the anycast address that the map names. A home with no multicast downloads through the first.
@@ -11,35 +10,23 @@ import os
 import re
 import time
 
-from connectors_lib import (
-    CONTROL,
-    Get,
-    fleet,
-    give_up,
-    host,
-    set_map,
-    sh,
-    sniff,
-    start_repeater,
-    title,
-    until,
-    v4,
-    verdict,
-    without_multicast,
-)
+from harness import CONTROL, give_up, sh, verdict, wait_for
+from harness.bridge import host, sniff, v4, without_multicast
+from harness.consoles import Get
+from harness.provider import Provider
 
 ANYCAST, WAIT = v4(140), int(os.environ.get("WAIT", 45))
-fleet(1, slowest="5Mbit", fastest="10Mbit")
-set_map(more=f'repeaters = ["{ANYCAST}:2268"]')
-title("game", (WAIT + 30) << 20)
+lab = Provider(slowest="5Mbit", fastest="10Mbit").found(1)
+lab.set_map(more=f'repeaters = ["{ANYCAST}:2268"]')
+lab.title("game", (WAIT + 30) << 20)
 for n in (130, 131):
     sh(f"ip address add {ANYCAST}/32 dev lo", on=host(f"r{n}", n))
-    start_repeater(f"r{n}")
+    lab.start_repeater(f"r{n}")
 sh(f"ip route add {ANYCAST} via {v4(130)}", on=without_multicast(host("home", 200)))
 tunnelled = []
 sniff("home", lambda at, source, to, protocol, port, payload: port == 2268 and tunnelled.append((at, len(payload))))
-get = Get("home", "game", "")
-until(lambda: "provider's repeater" in get.log(), 15, "the console to use the repeater")
+get = Get(lab, "home", "game", "")
+wait_for(lambda: "provider's repeater" in get.log(), 15, "the console to use the repeater")
 time.sleep(6)
 if not CONTROL:
     sh(f"ip route replace {ANYCAST} via {v4(131)}", on="home")

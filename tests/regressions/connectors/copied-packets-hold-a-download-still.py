@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """A repeater that sends copies of old packets in place of new ones holds a download almost still, though the edge is in reach.
 
 1. A home with no multicast and a clean line downloads through a repeater, at 10 Mbit/s. That would take 38 s.
@@ -9,14 +8,17 @@ Expected: the console finishes by unicast, within 60 s. With CONTROL=1 the proxy
 
 import time
 
-from connectors_lib import CONTROL, Front, Get, fleet, host, set_map, title, until, v4, verdict, without_multicast
+from harness import CONTROL, until, verdict, wait_for
+from harness.bridge import host, v4, without_multicast
+from harness.consoles import Get
+from harness.provider import Front, Provider
 
-fleet(1, slowest="5Mbit", fastest="10Mbit")
-set_map(more=f'repeaters = ["{v4(130)}:2268"]')
-title("game", 40 << 20)
-front, kept = Front(host("repeater", 130), v4(130)), {}
-get = Get(without_multicast(host("home", 200)), "game", "--wait")
-until(lambda: "provider's repeater" in get.log(), 15, "the console to use the repeater")
+lab = Provider(slowest="5Mbit", fastest="10Mbit").found(1)
+lab.set_map(more=f'repeaters = ["{v4(130)}:2268"]')
+source = lab.title("game", 40 << 20)
+front, kept = Front(lab, host("repeater", 130), v4(130)), {}
+get = Get(lab, without_multicast(host("home", 200)), "game", "--wait")
+wait_for(lambda: "provider's repeater" in get.log(), 15, "the console to use the repeater")
 time.sleep(5)
 
 
@@ -30,6 +32,6 @@ front.down, before, began = down, get.percent(), time.time()
 if not until(lambda: get.ended, 60):
     verdict(True, f"In 60 s the download went from {before}% to {get.percent()}%.")
 verdict(
-    get.process.poll() or open("game", "rb").read() != open(get.path, "rb").read(),
+    get.process.poll() or source.read_bytes() != get.path.read_bytes(),
     f"The download ended {get.ended - began:.0f} s after the fault began.",
 )

@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """After a restart, a gateway answers 503 for ever for a title that it has whole, if its client retries less often than every 40 s.
 
 1. A gateway stores a title on a disk that takes 45 s to read it, as a hard disk does for 7 GB. It is restarted.
@@ -10,30 +9,34 @@ With CONTROL=1 the client asks every 20 s. It needs bindfs.
 
 import os
 import time
+from pathlib import Path
 
-from connectors_lib import CONTROL, MOUNTS, Fetch, enter_home, fleet, gateway, give_up, publish, say, sh, until, verdict
+from harness import CONTROL, give_up, say, sh, until, verdict
+from harness.bridge import host
+from harness.consoles import Fetch, start_gateway
+from harness.provider import Provider
 
-fleet(1)
-enter_home()
-data = publish("game", 45 << 20)
+lab = Provider().found(1)
+sh(f"tc qdisc add dev p-{host('home', 200)} root tbf rate 100mbit burst 64kb latency 50ms")
+source = lab.title("game", 45 << 20)
+Path("token").write_text(lab.token("home"))
 os.makedirs("disk")
 os.makedirs("slow")
-first = gateway(store="disk/store")
-if not Fetch("game").wait(60).is_good():
+first = start_gateway(lab, "home", "--token-file token --store disk/store")
+if not Fetch("home", "game").wait(60).has_all_of(source):
     give_up("the first download failed")
 time.sleep(2)
 first.terminate()
 first.wait()
 sh("bindfs --read-rate=1M disk slow")
-MOUNTS.append(os.path.abspath("slow"))
-gateway(store="slow/store")
+start_gateway(lab, "home", "--token-file token --store slow/store")
 began = time.time()
 for at in range(0, 121, 20 if CONTROL else 60):
     time.sleep(max(0, began + at - time.time()))
-    answer = Fetch("game")
+    answer = Fetch("home", "game")
     until(lambda: answer.body or answer.ended, 15)
     answer.stopped = True
     say(answer, "Retry-After:", answer.headers.get("Retry-After"))
-    if answer.status == 200 and answer.body and answer.is_right(data):
+    if answer.body and answer.has_start_of(source):
         verdict(False, f"The title was served after {at} s.")
 verdict(True, "The stored title still got 503 after 120 s, though the disk reads it in 45 s.")

@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """A relay whose disk has the room that the manual asks for finds none for its rows, and takes a whole title from an edge by unicast.
 
 1. A title has 63 MB, so the manual asks for 63 + 1.15 * 63 = 136 MB. The relay has `size = "150MB"`, on an empty disk of 150 MB.
@@ -8,14 +7,16 @@ Expected: it fills from the channels. With CONTROL=1 the disk has 250 MB.
 
 import re
 
-from connectors_lib import CONTROL, disk, fleet, relay, set_map, start_relay, title, until, verdict
+from harness import CONTROL, until, verdict
+from harness.disks import mount
+from harness.provider import Provider
 
-fleet(1)
-relay("r1", 130, size="150MB")
-set_map()
-disk("r1/data", "size=%d" % (250e6 if CONTROL else 150e6))
-title("game", 60 << 20)
-start_relay("r1")
+lab = Provider().found(1)
+lab.add_relay("r1", 130, size="150MB")
+lab.set_map()
+mount("none", "r1/data", "-t", "tmpfs", "-o", "size=%d" % (250e6 if CONTROL else 150e6))
+lab.title("game", 60 << 20)
+lab.start_relay("r1")
 
 
 def done():

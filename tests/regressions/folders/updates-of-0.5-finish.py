@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """Version 0.5 installs a game, preloads a build, and is killed at each step of an update through two patches.
 This version must finish each update or roll it back, keep the player's files, and use the preload.
 """
@@ -10,17 +9,12 @@ import re
 import shutil
 import signal
 import subprocess
-import sys
-import tempfile
-import time
 from pathlib import Path
 
-if "FOLDERS_WORK" not in os.environ:
-    with tempfile.TemporaryDirectory() as work:
-        command = [Path(__file__).parents[2] / "harness/isolate", sys.executable, *map(os.path.abspath, sys.argv)]
-        sys.exit(subprocess.run(command, env={**os.environ, "FOLDERS_WORK": work, "HOME": work}).returncode)
+from harness import PROGRAM, fine
+from harness.folders import up, write
 
-NEW, OLD = sys.argv[1], os.environ["TIDECAST_0_5"]
+NEW, OLD = PROGRAM, os.environ["TIDECAST_0_5"]
 SAVES = {"profile.sav": b"level 57", "slot.sav": b"level 58"}
 # The empty slot comes again from the full title, in a frame with up to 1 MiB of other files.
 SLOTS_FRAME = 1_500_000
@@ -32,24 +26,10 @@ def run(line):
     return done.stderr
 
 
-def write(folder, files):
-    for name, data in files.items():
-        Path(folder, name).parent.mkdir(parents=True, exist_ok=True)
-        Path(folder, name).write_bytes(data)
-
-
 def copy(folder, to):
     run(f"cp -a {folder} {to}")
     shutil.copy(f"{folder}.tidecast", f"{to}.tidecast")
     return to
-
-
-def start_fleet(program):
-    up = subprocess.Popen([program, "up", "--edges", "1", "--dir", "fleet"], stdout=subprocess.DEVNULL)
-    while subprocess.run([program, "status", "--fleet", "fleet"], capture_output=True).returncode:
-        assert up.poll() is None, "the fleet did not start"
-        time.sleep(0.2)
-    return up
 
 
 def get(program, number, folder):
@@ -72,9 +52,6 @@ def check(number, folder):
     return float(amount) * {"B": 1, "kB": 1e3, "MB": 1e6}[unit]
 
 
-run("ip link set lo up")
-run(f"mount -t tmpfs work {os.environ['FOLDERS_WORK']}")
-os.chdir(os.environ["FOLDERS_WORK"])
 noise = random.Random(0).randbytes
 pack, music = noise(3 << 20), noise(3 << 20)
 BUILDS = [
@@ -87,7 +64,8 @@ BUILDS = [
     for number in range(4)
 ]
 
-up = start_fleet(OLD)
+up.program = OLD
+up.start()
 for number, build in enumerate(BUILDS):
     write(f"v{number}", build)
     options = ["", "", "--from game-1", "--from game-0 --preload"][number]
@@ -106,10 +84,10 @@ for call in "fsync", "pwrite64", "renameat", "unlinkat":
         killed.append(folder)
 journals = sum(Path(folder, ".tidecast/journal").exists() for folder in killed)
 assert journals >= 10, f"only {journals} kills left a journal"
-up.send_signal(signal.SIGINT)
-up.wait()
+up.stop()
 
-start_fleet(NEW)
+up.program = NEW
+up.start()
 for folder in ["installed", *killed]:
     write(folder, SAVES)
     check(0, copy(folder, f"{folder}-back"))
@@ -117,4 +95,4 @@ for folder in ["installed", *killed]:
 run(f"{NEW} branch set --fleet fleet live game-3")
 write("preloaded", SAVES)
 assert check(3, "preloaded") < SLOTS_FRAME, "the preload was downloaded again"
-print(f"{len(killed)} killed updates, {journals} of them with a journal, were finished and rolled back")
+fine(f"{len(killed)} killed updates, {journals} of them with a journal, were finished and rolled back")

@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """`tidecast_lost_changes` ends once the loss is settled in favour of the edges' history.
 
 1. The edges and the archive are rolled back together. `status` finds that, and the metric is 1.
@@ -11,7 +10,8 @@ Expected (bug 1121: the alerts have the same verdict as the command): the metric
 import urllib.request
 from pathlib import Path
 
-from moving_lib import CONTROL, main, need, sh, until
+from harness import CONTROL, need, sh, until, verdict
+from harness.lab import Lab
 
 RESTORED = "host-0", "host-1", "host-2", "fleet.archive"
 
@@ -39,4 +39,4 @@ def case(lab):
     return is_stuck, f"status exits 0, and the metric is {int(is_stuck)}"
 
 
-main(case)
+verdict(*case(Lab()))

@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """A build that 0.5 has withdrawn can be published again after the upgrade, if all its bases are up.
 
 1. On 0.5, with `game-1.0` live, publish `game-1.1` and `game-1.2` with `--hold`. Release them in turn.
@@ -14,8 +13,9 @@ import os
 import signal
 from pathlib import Path
 
-from moving_lib import CONTROL, last_line, main, need, until
-from returning_lib import admin, titles
+from harness import CONTROL, need, until, verdict
+from harness.commands import last_line
+from harness.lab import Lab
 
 ALIKE = os.environ.get("ALIKE") == "1"
 
@@ -26,10 +26,10 @@ def case(lab):
         Path(name, "data").write_bytes(data[-1])
         Path(name, "version").write_text(name)
         data.append(data[-1] if ALIKE else os.urandom(20_000) + data[-1])
-        admin(lab, "publish", name, "--name", name, "--hold")
+        lab.admin("publish", name, "--name", name, "--hold")
 
     def release(name):
-        admin(lab, "branch", "set", "live", name)
+        lab.admin("branch", "set", "live", name)
 
     def copies():
         return len(list(Path("host-0/data").rglob("data")))
@@ -46,11 +46,12 @@ def case(lab):
     publish("game-1.2")
     release("game-1.1")
     release("game-1.2")
-    admin(lab, "branch", "back", "live")
-    admin(lab, "withdraw", "game-1.2")
+    lab.admin("branch", "back", "live")
+    lab.admin("withdraw", "game-1.2")
     # The upgrade would keep any index that it still found.
     need(
-        until(lambda: copies() <= sum(not it["withdrawn"] for it in titles(lab).values()), 60), "the edge frees nothing"
+        until(lambda: copies() <= sum(not it["withdrawn"] for it in lab.titles().values()), 60),
+        "the edge frees nothing",
     )
     lab.stop(how=signal.SIGTERM)
     lab.program = new
@@ -60,4 +61,4 @@ def case(lab):
     return done.code != 0, last_line(done)
 
 
-main(case)
+verdict(*case(Lab()))

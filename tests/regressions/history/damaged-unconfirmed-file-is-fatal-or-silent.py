@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """One flipped bit in `history-unconfirmed` made `continue-without` drop the folder's ban without a word.
 
 1. With edge 2 off and the archive away, withdraw a title. One bit of the file flips (CONTROL=1: none does).
@@ -10,7 +9,8 @@ Expected: the title stays withdrawn, or the command says that the file is damage
 
 from pathlib import Path
 
-from moving_lib import CONTROL, main, need, sh, until
+from harness import CONTROL, need, sh, until, verdict
+from harness.lab import Lab
 
 
 def case(lab):
@@ -42,4 +42,4 @@ def case(lab):
     return is_served, f"the withdrawn title is {'' if is_served else 'not '}served"
 
 
-main(case)
+verdict(*case(Lab()))

@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """An edge that died while another's removal waited could not be removed, if its number was the higher.
 
 1. Three edges. In an outage of the archive, `remove-edge 1` exits 3. The operator keeps edge 1 running, as told.
@@ -10,7 +9,9 @@ Expected (C16): edge 0 serves after each step, and no command needs `--force`.
 
 import time
 
-from moving_lib import last_line, main, need, sh, until
+from harness import need, sh, until, verdict
+from harness.commands import last_line
+from harness.lab import Lab
 
 
 def case(lab):
@@ -36,4 +37,4 @@ def case(lab):
     return not until(lambda: lab.gets("game"), 30), "both edges are removed"
 
 
-main(case)
+verdict(*case(Lab()))

@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """`status --wait` called a fleet ready though one edge's stop ended its service.
 
 Cut the path between the leader and one of two followers (CONTROL=1: don't). If the fleet is ready, stop the third.
@@ -9,7 +8,8 @@ Expected: a ready fleet has an edge to spare.
 import signal
 import time
 
-from moving_lib import CONTROL, main, need, sh, until
+from harness import CONTROL, need, sh, until, verdict
+from harness.lab import Lab
 
 
 def case(lab):
@@ -36,4 +36,4 @@ def case(lab):
     return True, "the fleet was ready, and stopped with one edge"
 
 
-main(case)
+verdict(*case(Lab()))

@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """A running download must outlast a restore after which the fleet's epochs have lower numbers.
 
 That takes clocks that are in doubt or set back. An edge of 0.5 never goes by its clock, so TIDECAST_0_5 stands for one.
@@ -11,7 +10,9 @@ import os
 import subprocess
 from pathlib import Path
 
-from moving_lib import CONTROL, last_line, main, need, until
+from harness import CONTROL, need, until, verdict
+from harness.commands import last_line
+from harness.lab import Lab
 
 RESTORED = ("fleet.archive", "host-0")
 
@@ -48,4 +49,4 @@ def case(lab):
     return result.code != 0 or Path("copy").read_bytes() != Path("game.bin").read_bytes(), last_line(result)
 
 
-main(case)
+verdict(*case(Lab()))

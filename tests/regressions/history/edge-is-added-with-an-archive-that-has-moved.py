@@ -1,10 +1,11 @@
-#!/usr/bin/env python3
 """`add-edge` from a folder that has missed a move must not give the new edge the old archive.
 
 Nor may `seed-archive` from that folder move the archive back unasked, once the old place is deleted.
 """
 
-from moving_lib import last_line, main, sh
+from harness import sh, verdict
+from harness.commands import last_line
+from harness.lab import Lab
 
 
 def case(lab):
@@ -21,4 +22,4 @@ def case(lab):
     return seeded.code != 1 or "has moved to second" not in seeded.text, last_line(seeded)
 
 
-main(case)
+verdict(*case(Lab()))

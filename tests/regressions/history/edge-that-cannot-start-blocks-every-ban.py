@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """One edge that fails to start under too low a limit on memory makes the healthy majority refuse every ban.
 
 1. Three edges with no limit have 30,000 revoked consoles.
@@ -11,7 +10,9 @@ Expected: the majority revokes it, as 0.5 does. The refusal protects nothing, si
 import signal
 import time
 
-from moving_lib import CONTROL, LIMITED, log_end, main, need, say, until, write_list
+from harness import CONTROL, need, say, until, verdict
+from harness.commands import write_list
+from harness.lab import LIMITED, Lab, log_end
 
 
 def case(lab):
@@ -33,4 +34,4 @@ def case(lab):
     return lab.gets("game", console="cheat"), f"revoke exited {result.code}"
 
 
-main(case)
+verdict(*case(Lab()))

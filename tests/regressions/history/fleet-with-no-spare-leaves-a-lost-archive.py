@@ -1,10 +1,11 @@
-#!/usr/bin/env python3
 """With its archive lost and seeded elsewhere, a fleet of two must serve and confirm changes between its two restarts.
 
 A folder that has missed the move must still not fill the old place unasked.
 """
 
-from moving_lib import last_line, main, sh
+from harness import sh, verdict
+from harness.commands import last_line
+from harness.lab import Lab
 
 
 def case(lab):
@@ -26,4 +27,4 @@ def case(lab):
     return result.code != 0, last_line(result)
 
 
-main(case)
+verdict(*case(Lab()))

@@ -1,7 +1,8 @@
-#!/usr/bin/env python3
 """After a move of its archive, a fleet of two must serve and confirm changes between its two restarts."""
 
-from moving_lib import last_line, main
+from harness import verdict
+from harness.commands import last_line
+from harness.lab import Lab
 
 
 def case(lab):
@@ -19,4 +20,4 @@ def case(lab):
     return result.code != 0, last_line(result)
 
 
-main(case)
+verdict(*case(Lab()))

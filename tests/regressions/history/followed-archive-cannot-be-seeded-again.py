@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """`seed-archive` refused the whole copies of all voters, if they had followed a mark to the archive that is lost.
 
 1. Move the archive. The edges follow, and `status` shows nothing to do (CONTROL=1: install them again).
@@ -7,7 +6,9 @@
 Expected: it needs no --give-up-later-changes, as each copy has heard of the move.
 """
 
-from moving_lib import CONTROL, last_line, main, need, sh, until
+from harness import CONTROL, need, sh, until, verdict
+from harness.commands import last_line
+from harness.lab import Lab
 
 
 def case(lab):
@@ -26,4 +27,4 @@ def case(lab):
     return result.code != 0 or not lab.can_serve(30), last_line(result)
 
 
-main(case)
+verdict(*case(Lab()))

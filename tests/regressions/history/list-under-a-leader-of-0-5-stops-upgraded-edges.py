@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """While 0.5 leads, a list that does not fit the upgraded edges' control groups is taken, and stops them.
 
 1. Three edges of 0.5 (TIDECAST_0_5) each have a control group of 128 MiB. Upgrade the two that don't lead
@@ -13,7 +12,9 @@ import re
 import signal
 from pathlib import Path
 
-from moving_lib import CONTROL, last_line, log_end, main, need, sh, until, write_list
+from harness import CONTROL, need, sh, until, verdict
+from harness.commands import last_line, write_list
+from harness.lab import Lab, log_end
 
 
 def leader(lab):
@@ -51,4 +52,4 @@ def case(lab):
     return False, last_line(revoked)
 
 
-main(case)
+verdict(*case(Lab()))

@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """With one healthy edge of 0.5 among three, a move says that the fleet has no voter to spare.
 
 TIDECAST_0_5 names the old program. CONTROL=1 upgrades every edge.
@@ -8,7 +7,9 @@ Expected: a healthy fleet of three is not told to restart its edges together, wh
 
 import os
 
-from moving_lib import CONTROL, last_line, main, need
+from harness import CONTROL, need, verdict
+from harness.commands import last_line
+from harness.lab import Lab
 
 
 def case(lab):
@@ -21,4 +22,4 @@ def case(lab):
     return "no voter to spare" in result.text, last_line(result)
 
 
-main(case)
+verdict(*case(Lab()))

@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """An edge that moves to a new address with its disk has its downloads and bytes counted once.
 
 Drain an edge, give `replace-edge` its new address, and start the new folder on the old data_dir
@@ -10,7 +9,8 @@ Expected: `status` counts no more downloads than there were.
 import signal
 import time
 
-from moving_lib import CONTROL, log_end, main, need, sh, until
+from harness import CONTROL, need, sh, until, verdict
+from harness.lab import Lab, log_end
 
 
 def case(lab):
@@ -40,4 +40,4 @@ def case(lab):
     return count > 6, f"status counts {count} of 6 downloads"
 
 
-main(case)
+verdict(*case(Lab()))

@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """A lone voter that was only paused when the other edge went on without it served a withdrawn title as it woke.
 
 Expected: it reads the archive first, so the consoles that wait for it get nothing.
@@ -7,7 +6,8 @@ Expected: it reads the archive first, so the consoles that wait for it get nothi
 import signal
 import time
 
-from moving_lib import main, need, until
+from harness import need, until, verdict
+from harness.lab import Lab
 
 
 def case(lab):
@@ -30,4 +30,4 @@ def case(lab):
     return 0 in codes, f"the downloads exited {codes}"
 
 
-main(case)
+verdict(*case(Lab()))

@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """`publish FOLDER` sends a part again that the edges have lost while it ran.
 
 1. Publish a second build, and pause the command once it has gone on from its first part to its second.
@@ -12,7 +11,9 @@ import shutil
 import signal
 from pathlib import Path
 
-from moving_lib import CONTROL, last_line, main, need, until
+from harness import CONTROL, need, until, verdict
+from harness.commands import last_line
+from harness.lab import Lab
 
 
 def pause_after_first_part(lab, name):
@@ -54,4 +55,4 @@ def case(lab):
     return bool(got.code), f"the publish exited 0, and a player gets: {last_line(got)}"
 
 
-main(case)
+verdict(*case(Lab()))

@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """An idle fleet that has no room for the indexes of 0.5's builds offers them for ever, and stores each refusal.
 
 TIDECAST_0_5 names the old program.
@@ -13,7 +12,8 @@ import os
 import time
 from pathlib import Path
 
-from moving_lib import CONTROL, LIMITED, main, need
+from harness import CONTROL, need, verdict
+from harness.lab import LIMITED, Lab
 
 
 def case(lab):
@@ -39,4 +39,4 @@ def case(lab):
     return entries() > first + 1, f"the idle fleet's archive went from {first} to {entries()} entries in 21 s"
 
 
-main(case)
+verdict(*case(Lab()))

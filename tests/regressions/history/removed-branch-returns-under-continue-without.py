@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """A removal of a branch and a rollback outlast `continue-without`, if the fleet's own folder made them.
 
 1. With edge 2 off and the archive away, remove `beta`, roll `live` back, and withdraw `recalled`.
@@ -9,8 +8,8 @@ Expected: all three stay in force, since the folder "hands on the bans that it h
 CONTROL=1 lets edge 2 hear the changes.
 """
 
-from moving_lib import CONTROL, main, need, sh, until
-from returning_lib import admin, installs, publish_build
+from harness import CONTROL, need, sh, until, verdict
+from harness.lab import Lab
 
 
 def case(lab):
@@ -18,23 +17,23 @@ def case(lab):
     lab.bring_up(0, 1, 2)
     lab.publish("recalled")
     for build, branch in ("game-1", "live"), ("game-2", "live"), ("game-3", "beta"):
-        publish_build(lab, build, "--hold")
-        admin(lab, "branch", "set", branch, build)
+        lab.publish_build(build, "--hold")
+        lab.admin("branch", "set", branch, build)
     need(until(lambda: all(len(it["held_by"]) == 3 for it in lab.status()["titles"]), 30), "a copy is missing")
     if not CONTROL:
         lab.stop(2)
     sh("mv", "fleet.archive", "away")
     for words in ("branch", "remove", "beta"), ("branch", "back", "live"), ("withdraw", "recalled"):
         need(lab.run(*words, "--fleet", "fleet").code == 3, f"{words} did not wait for the archive")
-    need((installs(lab, "live"), installs(lab, "beta")) == ("game-1", None), "the changes are not in force")
+    need((lab.installs("live"), lab.installs("beta")) == ("game-1", None), "the changes are not in force")
     lab.stop()
     sh("mv", "away", "fleet.archive")
     lab.start(2)
-    admin(lab, "continue-without", 0, 1)
-    live = until(lambda: installs(lab, "live"), 30)
+    lab.admin("continue-without", 0, 1)
+    live = until(lambda: lab.installs("live"), 30)
     need(live and not lab.gets("recalled"), "edge 2 does not serve, or was offered nothing")
-    beta = installs(lab, "beta")
+    beta = lab.installs("beta")
     return (live, beta) != ("game-1", None), f"live gives {live}, and the removed beta gives {beta}"
 
 
-main(case)
+verdict(*case(Lab()))

@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """Downloads that finish at an edge just after `remove-edge` are counted.
 
 1. Four edges, and 24 consoles that each download a small title again and again.
@@ -12,7 +11,8 @@ import signal
 import threading
 import time
 
-from moving_lib import CONTROL, main, need, until
+from harness import CONTROL, need, until, verdict
+from harness.lab import Lab
 
 
 def case(lab):
@@ -48,4 +48,4 @@ def case(lab):
     return not is_right, f"{len(finished)} downloads finished, and status counts {counted()}"
 
 
-main(case)
+verdict(*case(Lab()))

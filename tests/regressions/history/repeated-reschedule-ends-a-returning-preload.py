@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """A `reschedule` that is repeated after a restore embargoes a returning preload's open parts, so nobody can preload.
 
 1. Publish game-2 with --preload. Restore two edges and the archive from before that.
@@ -8,15 +7,17 @@
 Expected (studios.md): once a move to it is scheduled, `get BRANCH --preload` downloads it.
 """
 
-from moving_lib import CONTROL, last_line, main, need
-from returning_lib import admin, back_up, bring_back_edge_2, publish_build, restore_without_edge_2
+from harness import CONTROL, need, verdict
+from harness.commands import last_line
+from harness.lab import Lab
+from harness.outages import back_up, bring_back_edge_2, restore_without_edge_2
 
 
 def case(lab):
     lab.init(3)
     lab.bring_up(0, 1, 2)
     back_up(lab)
-    publish_build(lab, "game-2", "--preload")
+    lab.publish_build("game-2", "--preload")
     restore_without_edge_2(lab)
     reschedule = "reschedule", "--fleet", "fleet", "game-2", "--release-in", "30d"
     if not CONTROL:
@@ -24,9 +25,9 @@ def case(lab):
     bring_back_edge_2(lab)
     if CONTROL:
         lab.must(*reschedule)
-    admin(lab, "branch", "set", "live", "game-2", "--release-in", "30d")
+    lab.admin("branch", "set", "live", "game-2", "--release-in", "30d")
     need(lab.is_ready(), "the fleet is not ready")
-    admin(lab, "list")
+    lab.admin("list")
     got = lab.run("get", "--fleet", "fleet", "live", "-o", "game", "--preload", "--unicast-only", "--timeout", "20s")
     if got.code == 0:
         return False, "the preload works"
@@ -34,4 +35,4 @@ def case(lab):
     return True, last_line(got)
 
 
-main(case)
+verdict(*case(Lab()))

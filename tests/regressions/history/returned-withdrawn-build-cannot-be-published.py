@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """A build that returns as withdrawn binds its name but brings no index, so its own folder is refused for good.
 
 1. Publish game-2 with a patch from game-1, and withdraw it.
@@ -11,8 +10,10 @@ Expected (studios.md): that brings back a withdrawn build. A patch whose other b
 import os
 from pathlib import Path
 
-from moving_lib import CONTROL, last_line, main, need
-from returning_lib import admin, back_up, bring_back_edge_2, restore_without_edge_2
+from harness import CONTROL, need, verdict
+from harness.commands import last_line
+from harness.lab import Lab
+from harness.outages import back_up, bring_back_edge_2, restore_without_edge_2
 
 
 def case(lab):
@@ -22,14 +23,14 @@ def case(lab):
     for name in "game-1", "game-2":
         Path(name).mkdir()
         Path(name, "data").write_bytes(shared + name.encode())
-    admin(lab, "publish", "game-1", "--name", "game-1")
+    lab.admin("publish", "game-1", "--name", "game-1")
     back_up(lab)
-    admin(lab, "publish", "game-2", "--name", "game-2", "--from", "game-1")
-    admin(lab, "withdraw", "game-2")
+    lab.admin("publish", "game-2", "--name", "game-2", "--from", "game-1")
+    lab.admin("withdraw", "game-2")
     if not CONTROL:
         restore_without_edge_2(lab)
         bring_back_edge_2(lab)
-    admin(lab, "withdraw", "game-1")
+    lab.admin("withdraw", "game-1")
     again = lab.run("publish", "--fleet", "fleet", "game-2", "--name", "game-2")
     if again.code == 0:
         return False, "game-2 is published again"
@@ -37,4 +38,4 @@ def case(lab):
     return True, last_line(again)
 
 
-main(case)
+verdict(*case(Lab()))

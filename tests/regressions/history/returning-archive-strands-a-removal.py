@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """The archive's return stopped a fleet that served, and `continue-without` then refused as "the fleet has a quorum".
 
 1. Three edges. In an outage of the archive, `remove-edge 2` exits 3 (CONTROL=1: it is not run, and edge 2 dies with
@@ -9,7 +8,9 @@
 Expected (C16): the fleet serves, by itself or after those commands.
 """
 
-from moving_lib import CONTROL, last_line, main, need, sh, until
+from harness import CONTROL, need, sh, until, verdict
+from harness.commands import last_line
+from harness.lab import Lab
 
 
 def case(lab):
@@ -32,4 +33,4 @@ def case(lab):
     return not lab.can_serve(10), f"{last_line(result)} / {last_line(removal)}"
 
 
-main(case)
+verdict(*case(Lab()))

@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """A list of revocations that returns after a seeding stops every edge that has a limit on its memory.
 
 1. Three edges have room for 24,194 revoked consoles. Back them up with their archive, and revoke 15,000.
@@ -12,7 +11,9 @@ the operator can run `unrevoke`.
 import os
 import time
 
-from moving_lib import CONTROL, LIMITED, log_end, main, need, say, until, write_list
+from harness import CONTROL, need, say, until, verdict
+from harness.commands import write_list
+from harness.lab import LIMITED, Lab, log_end
 
 
 def case(lab):
@@ -45,4 +46,4 @@ def case(lab):
     return not lab.gets("game"), f"the fleet stopped, and after a restart edges {ended()} ended again"
 
 
-main(case)
+verdict(*case(Lab()))

@@ -1,15 +1,14 @@
-#!/usr/bin/env python3
 """Builds, branches and a preload stay as the studio left them through kills and an outage of the archive.
 
 Each edge is killed once while the archive is down, so each in turn must work out from the
 history alone what a player with a token for the live branch may have.
 """
 
-import os
 from pathlib import Path
 
-from moving_lib import main, need, sh, until
-from returning_lib import admin, publish_build
+from harness import need, until, verdict
+from harness.lab import Lab
+from harness.outages import init_with_small_archive, leave_room
 
 
 class Wrong(Exception):
@@ -17,16 +16,6 @@ class Wrong(Exception):
 
 
 def play(lab):
-    def unconfirmed(*words):
-        need(lab.run(*words, "--fleet", "fleet").code == 3, f"{words} did not exit 3")
-
-    def leave_room(files):
-        def resize():
-            disk = os.statvfs("disk")
-            return os.system(f"mount -o remount,nr_inodes={disk.f_files - disk.f_ffree + files} disk") == 0
-
-        need(until(resize, 10), "can't resize the archive's disk")
-
     def get(name, folder, *options):
         return lab.run("get", name, "-o", folder, *player, *options, "--timeout", "60s").code == 0
 
@@ -46,27 +35,25 @@ def play(lab):
     def is_up(edge):
         return edge.get("report") and edge["report"]["fleet"]["is_settled"] and edge["report"]["fleet"]["votes"]
 
-    os.mkdir("disk")
-    sh("mount", "-t", "tmpfs", "-o", "size=50m,nr_inodes=10000", "tmpfs", "disk")
-    lab.init(3, "--archive", lab.root / "disk/archive")
+    init_with_small_archive(lab, 3)
     lab.bring_up(0, 1, 2)
-    Path("token").write_text(admin(lab, "token", "--title", "live", "player").out)
+    Path("token").write_text(lab.admin("token", "--title", "live", "player").out)
     player = "--profile", "fleet/console.toml", "--token-file", "token", "--unicast-only"
     for build in "game-1", "game-2":
-        publish_build(lab, build, "--hold")
-        admin(lab, "branch", "set", "live", build)
-    publish_build(lab, "game-3", "--preload")
-    admin(lab, "branch", "set", "beta", "game-3")
-    admin(lab, "branch", "set", "live", "game-3", "--release-in", "1d")
-    admin(lab, "withdraw", "game-1")
+        lab.publish_build(build, "--hold")
+        lab.admin("branch", "set", "live", build)
+    lab.publish_build("game-3", "--preload")
+    lab.admin("branch", "set", "beta", "game-3")
+    lab.admin("branch", "set", "live", "game-3", "--release-in", "1d")
+    lab.admin("withdraw", "game-1")
     expect("at first", "game-2", "game-3")
     need(get("live", "game", "--preload"), "the preload failed")
     need(lab.is_ready(seconds=60), "some edge lacks a title")
 
     leave_room(0)
-    unconfirmed("branch", "set", "live", "game-3")
-    unconfirmed("publish", "game-1", "--name", "game-1", "--no-patches")
-    unconfirmed("branch", "set", "live", "game-1")
+    lab.unconfirmed("branch", "set", "live", "game-3")
+    lab.unconfirmed("publish", "game-1", "--name", "game-1", "--no-patches")
+    lab.unconfirmed("branch", "set", "live", "game-1")
     for edge in range(3):
         restart(edge)
         expect(f"in the outage, after edge {edge} was killed", "game-2", "game-3")
@@ -74,7 +61,7 @@ def play(lab):
     leave_room(5000)
     need(until(lambda: lab.run("branch", "set", "live", "game-1", "--fleet", "fleet").code == 0, 90), "no archive")
     expect("after the outage", "game-1", "game-2", "game-3")
-    admin(lab, "branch", "set", "live", "game-3")
+    lab.admin("branch", "set", "live", "game-3")
     lab.stop()
     lab.start(0, 1, 2)
     need(lab.is_ready(seconds=90), "the fleet did not start again")
@@ -89,4 +76,4 @@ def case(lab):
     return False, "the player always got the right build"
 
 
-main(case)
+verdict(*case(Lab()))

@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """A fleet that stopped half way through a move can't be moved to a third place without the flag that gives changes up.
 
 1. Move the archive of two edges to a place that their hosts can't write.
@@ -11,7 +10,9 @@ Expected: with most voters up, `seed-archive` moves the archive. Both edges and 
 import signal
 import time
 
-from moving_lib import CONTROL, last_line, main
+from harness import CONTROL, verdict
+from harness.commands import last_line
+from harness.lab import Lab
 
 
 def case(lab):
@@ -35,4 +36,4 @@ def case(lab):
     return not lab.gets("game"), "the archive moved"
 
 
-main(case)
+verdict(*case(Lab()))

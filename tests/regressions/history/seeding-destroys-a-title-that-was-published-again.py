@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """Mending a restore lets an older withdrawal defeat a later publish, and every edge deletes the title's bytes.
 
 1. Back up three edges and their archive. Publish `patch`, and withdraw it. (CONTROL=1 gives it another name.)
@@ -11,7 +10,8 @@ Expected (backup.md): the edges bring back their publish, since nothing has chan
 import os
 from pathlib import Path
 
-from moving_lib import CONTROL, main, need, until
+from harness import CONTROL, need, until, verdict
+from harness.lab import Lab
 
 
 def case(lab):
@@ -37,4 +37,4 @@ def case(lab):
     return True, f"the title is not served, and edges {freed} deleted it"
 
 
-main(case)
+verdict(*case(Lab()))

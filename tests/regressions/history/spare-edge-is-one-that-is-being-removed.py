@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """`status --wait` does not count on an edge that is being removed.
 
 1. Five edges. In an outage of the archive, `remove-edge 4` exits 3 (CONTROL=1: it is not run). Edge 3 dies.
@@ -7,7 +6,8 @@
 Expected (`status --help`): it exits 0 only if, with some edges down, "it could lose another". `drain` would refuse.
 """
 
-from moving_lib import CONTROL, main, need, sh, until
+from harness import CONTROL, need, sh, until, verdict
+from harness.lab import Lab
 
 
 def case(lab):
@@ -28,4 +28,4 @@ def case(lab):
     return False, "it was ready, and could lose another"
 
 
-main(case)
+verdict(*case(Lab()))

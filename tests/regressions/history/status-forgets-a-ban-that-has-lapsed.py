@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """`status` deleted the folder's record of a ban that the fleet had lost, and exited 0.
 
 1. With edge 2 off and the archive away, withdraw two titles. That exits 3, with the bans in force.
@@ -8,7 +7,8 @@
 Expected: each command fails and names the titles, until both are withdrawn again.
 """
 
-from moving_lib import main, need, sh, until
+from harness import need, sh, until, verdict
+from harness.lab import Lab
 
 
 def case(lab):
@@ -45,4 +45,4 @@ def case(lab):
     return not is_over or (lab.root / "fleet/history-unconfirmed").exists(), "both bans are repeated"
 
 
-main(case)
+verdict(*case(Lab()))

@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """A ban that is not confirmed lapsed under `continue-without`, if only the edges that were given up had it.
 
 1. With edge 2 off and the archive away, withdraw a title. That exits 3, with the ban in force.
@@ -7,7 +6,8 @@
 Expected: the title stays withdrawn.
 """
 
-from moving_lib import main, need, sh, until
+from harness import need, sh, until, verdict
+from harness.lab import Lab
 
 
 def case(lab):
@@ -29,4 +29,4 @@ def case(lab):
     return (lab.root / "fleet/history-unconfirmed").exists(), "the title stays withdrawn"
 
 
-main(case)
+verdict(*case(Lab()))

@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """A limited edge that runs and restarts with 0.5 can't start once it is upgraded. TIDECAST_0_5 names the old program.
 
 1. An edge of 0.5 has a `ulimit -v` with room for 24,194 revoked consoles.
@@ -12,7 +11,8 @@ import os
 import signal
 from pathlib import Path
 
-from moving_lib import CONTROL, LIMITED, log_end, main, need, say, until
+from harness import CONTROL, need, say, until, verdict
+from harness.lab import LIMITED, Lab, log_end
 
 
 def case(lab):
@@ -30,4 +30,4 @@ def case(lab):
     return not (lab.is_ready(seconds=15) and lab.gets("game")), log_end(0)
 
 
-main(case)
+verdict(*case(Lab()))

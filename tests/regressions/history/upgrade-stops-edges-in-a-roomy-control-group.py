@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """An edge that uses a small part of its control group's limit stops once it is upgraded. TIDECAST_0_5 names the old program.
 
 1. An edge of 0.5 has 8 threads, 30,000 revoked consoles (CONTROL=1: 10,000), and a control group of 512 MiB.
@@ -13,7 +12,9 @@ import re
 import signal
 from pathlib import Path
 
-from moving_lib import CONTROL, log_end, main, need, say, sh, until, write_list
+from harness import CONTROL, need, say, sh, until, verdict
+from harness.commands import write_list
+from harness.lab import Lab, log_end
 
 
 def case(lab):
@@ -39,4 +40,4 @@ def case(lab):
     return not lab.gets("game"), log_end(0)
 
 
-main(case)
+verdict(*case(Lab()))

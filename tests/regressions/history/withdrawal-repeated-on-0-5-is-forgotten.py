@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """A `withdraw` that is repeated after a restore no longer keeps its title out, if the leader then ran 0.5.
 
 1. Back up a fleet of 0.5 (TIDECAST_0_5), and publish `leak`. Edge 2 goes down. Withdraw `leak`.
@@ -12,8 +11,9 @@ import os
 import signal
 import time
 
-from moving_lib import CONTROL, main, need, until
-from returning_lib import RESTORED, admin, back_up, bring_back_edge_2, titles
+from harness import CONTROL, need, until, verdict
+from harness.lab import Lab
+from harness.outages import RESTORED, back_up, bring_back_edge_2
 
 
 def case(lab):
@@ -24,7 +24,7 @@ def case(lab):
     back_up(lab)
     lab.publish("leak")
     lab.publish("marker")
-    need(until(lambda: all(2 in it["held_by"] for it in titles(lab).values()), 30), "edge 2 lacks a title")
+    need(until(lambda: all(2 in it["held_by"] for it in lab.titles().values()), 30), "edge 2 lacks a title")
     time.sleep(1)
     lab.stop(2)
     need(until(lambda: lab.run("withdraw", "--fleet", "fleet", "leak").code == 0, 30), "the withdrawal failed")
@@ -38,10 +38,10 @@ def case(lab):
     lab.start(0, 1)
     need(lab.can_serve(60), "the upgraded fleet does not serve")
     bring_back_edge_2(lab)
-    admin(lab, "list")
+    lab.admin("list")
     if until(lambda: lab.gets("leak"), 5):
         return True, "a player has downloaded the title that was withdrawn twice"
     return False, "the title stays out"
 
 
-main(case)
+verdict(*case(Lab()))

@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """One unreadable sector in a file of 12 MiB stops no update.
 
 Expected: the update fetches that piece, as it does in a file of over 64 MiB. The bug needs a kernel whose ext4
@@ -9,8 +8,9 @@ import os
 import shutil
 from pathlib import Path
 
-from folders_lib import CONTROL, MB, bug, differences, fine, get, install, main, noise, publish
-from worn_lib import spoil, worn_disk
+from harness import CONTROL, MB, bug, fine, noise
+from harness.disks import spoil, worn_disk
+from harness.folders import differences, get, install, publish, up
 
 
 def body():
@@ -35,4 +35,5 @@ def body():
     fine("each update finished")
 
 
-main(body)
+up.start()
+body()

@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """The C library's application lives if its limit on addresses falls during a download.
 
 1. The C++ example downloads one title. Once channels bring rows, `ulimit -v` falls to 5 MB under its size.
@@ -10,13 +9,15 @@ import re
 import resource
 from pathlib import Path
 
-from c_lib import prepare, publish_pack, start_example
-from folders_lib import CONTROL, MB, bug, end, fine, main, need, sh
+from harness import CONTROL, MB, bug, fine, need, sh
+from harness.c_library import build_example, publish_pack, start_example, start_fleet
+from harness.folders import end
 
 
 def body():
-    prepare()
-    publish_pack()
+    build_example()
+    lab = start_fleet()
+    publish_pack(lab)
     for attempt in range(2):
         sh("sh", "-c", "rm -f pack pack.*")
         process = start_example()
@@ -29,4 +30,4 @@ def body():
     fine("the application lived")
 
 
-main(body)
+body()

@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """An application lives if it unloads the library while an edge's name is still being looked up.
 
 It tries a plugin that needs the shared library, and one that has the static one in it. The resolver is this
@@ -10,8 +9,9 @@ import socket
 import subprocess
 from pathlib import Path
 
-from c_lib import PREFIX, flags, start_real_fleet
-from folders_lib import bug, end, fine, main, need, sh
+from harness import bug, fine, need, sh
+from harness.c_library import FLAGS, PREFIX, start_fleet
+from harness.folders import end
 
 PLUGIN = """
 #include <pthread.h>
@@ -67,15 +67,15 @@ def start_resolver():
 
 
 def body():
-    start_real_fleet()
-    profile = Path("real/console.toml").read_text().replace("127.0.0.2", "edge.test")
+    lab = start_fleet()
+    profile = Path("fleet/console.toml").read_text().replace(lab.host(0), "edge.test")
     Path("plugin.c").write_text(PLUGIN)
     Path("host.c").write_text(HOST)
     sh("cc", "host.c", "-o", "host")
     os.environ["PKG_CONFIG_PATH"] = f"{PREFIX}/lib/pkgconfig"
     static = sh("pkg-config", "--static", "--cflags", "--libs", "tidecast").replace("-ltidecast", "-l:libtidecast.a")
     resolver = start_resolver()
-    for kind, linking in ("shared", flags()), ("static", static.split()):
+    for kind, linking in ("shared", FLAGS), ("static", static.split()):
         sh("cc", "-shared", "-fPIC", "plugin.c", *linking, "-o", "plugin.so")
         pipes = dict(stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
         host = subprocess.Popen(["prlimit", "--core=0", "./host", profile], **pipes)
@@ -100,4 +100,4 @@ def body():
     fine("the application lived")
 
 
-main(body)
+body()

@@ -1,15 +1,13 @@
-#!/usr/bin/env python3
 """However little memory is left, a download of the C library finishes or gives its status for that.
 
 A launcher makes a download, and is then left with each amount of memory in turn. Nothing takes any meanwhile.
 """
 
 import subprocess
-import sys
 from pathlib import Path
 
-from c_lib import flags, start_real_fleet
-from folders_lib import bug, fine, main, noise, sh
+from harness import bug, fine
+from harness.c_library import build_launcher, publish_pack, start_fleet
 
 LAUNCHER = """
 #include <stdio.h>
@@ -39,12 +37,10 @@ NO_MEMORY = 16
 
 
 def body():
-    start_real_fleet()
-    Path("source").write_bytes(noise("pack", 50_000))
-    sh(sys.argv[1], "publish", "--fleet", "real", "source", "--name", "pack")
-    Path("launcher.c").write_text(LAUNCHER)
-    sh("cc", "launcher.c", *flags(), "-o", "launcher")
-    command = ["./launcher", *(Path(it).read_text().strip() for it in ["real/console.toml", "token"])]
+    lab = start_fleet()
+    publish_pack(lab, 50_000)
+    build_launcher(LAUNCHER)
+    command = ["./launcher", *(Path(it).read_text().strip() for it in ["fleet/console.toml", "token"])]
     wrong, statuses = {}, set()
     for left in [*range(0, 8 << 10, 256), *range(8 << 10, 32 << 10, 52), 500 << 10]:
         for file in Path().glob("out*"):
@@ -58,4 +54,4 @@ def body():
     fine("it always finished or said that memory was short")
 
 
-main(body)
+body()

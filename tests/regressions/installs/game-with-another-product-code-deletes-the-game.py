@@ -1,11 +1,11 @@
-#!/usr/bin/env python3
 """Another game must not replace the installed one, though their names differ only in digits.
 
 Expected: a build that shares no path and no byte with the installed one is refused, with nothing changed,
 unless it was published --from that one. With CONTROL=1 the names differ in a letter too.
 """
 
-from folders_lib import CONTROL, MB, bug, differences, fine, get, install, main, noise, publish
+from harness import CONTROL, MB, bug, fine, noise
+from harness.folders import differences, get, install, publish, up
 
 
 def body():
@@ -25,4 +25,5 @@ def body():
     fine("the game was whole until a version of it was asked for")
 
 
-main(body)
+up.start()
+body()

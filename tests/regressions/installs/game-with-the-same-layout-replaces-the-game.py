@@ -1,10 +1,10 @@
-#!/usr/bin/env python3
 """Another game with the same paths must not replace the installed one, though no name has a version.
 
 Expected: it is refused, with nothing changed. With CONTROL=1 the names end in a version.
 """
 
-from folders_lib import CONTROL, MB, bug, differences, fine, get, install, main, noise, publish
+from harness import CONTROL, MB, bug, fine, noise
+from harness.folders import differences, get, install, publish, up
 
 
 def body():
@@ -19,4 +19,5 @@ def body():
     fine("the game is whole")
 
 
-main(body)
+up.start()
+body()

@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """On exFAT, `get --in-place` lets a file grow by 20 MiB with 30 MiB free.
 
 Expected: it needs "room only for the blocks that differ". With CONTROL=1, 45 MiB are free.
@@ -6,15 +5,16 @@ Expected: it needs "room only for the blocks that differ". With CONTROL=1, 45 Mi
 
 from pathlib import Path
 
-from exfat_lib import card, leave
-from folders_lib import CONTROL, MB, admin, bug, differences, fine, get, main, noise
+from harness import CONTROL, MB, bug, fine, noise
+from harness.disks import card, leave
+from harness.folders import differences, get, up
 
 
 def body():
     old = noise("old", 10 * MB)
     new = old + noise("more", 20 * MB)
     Path("source").write_bytes(new)
-    admin("publish", "source", "--name", "pack")
+    up.admin("publish", "source", "--name", "pack")
     with card():
         Path("card/pack").write_bytes(old)
         leave((45 if CONTROL else 30) * MB)
@@ -24,4 +24,5 @@ def body():
     fine("it was updated")
 
 
-main(body)
+up.start()
+body()

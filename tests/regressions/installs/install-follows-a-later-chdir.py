@@ -1,12 +1,11 @@
-#!/usr/bin/env python3
 """An install that waits for its build keeps to its folder, though the launcher changes directory."""
 
 import subprocess
-import sys
 from pathlib import Path
 
-from c_lib import flags, start_real_fleet
-from folders_lib import bug, differences, end, fine, main, need, sh, write
+from harness import bug, fine, need
+from harness.c_library import build_launcher, start_fleet
+from harness.folders import differences, end, write
 
 LAUNCHER = """
 #include <stdio.h>
@@ -29,16 +28,15 @@ int main(int count, char **words) {
 
 
 def body():
-    start_real_fleet()
+    lab = start_fleet()
     build = {"game.bin": b"a program"}
     write("source", build)
     Path("elsewhere").mkdir()
-    Path("launcher.c").write_text(LAUNCHER)
-    sh("cc", "launcher.c", *flags(), "-o", "launcher")
-    command = ["./launcher", *(Path(it).read_text().strip() for it in ["real/console.toml", "token"])]
+    build_launcher(LAUNCHER)
+    command = ["./launcher", *(Path(it).read_text().strip() for it in ["fleet/console.toml", "token"])]
     launcher = subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
     need("it has left" in launcher.stdout.readline(), "the launcher did not change its directory")
-    sh(sys.argv[1], "publish", "--fleet", "real", "source", "--name", "kestrel-1.0")
+    lab.admin("publish", "source", "--name", "kestrel-1.0")
     code, words = end(launcher)
     need(code == 0, f"the install failed: {words}")
     if differences("game", build) or Path("elsewhere/game").exists():
@@ -46,4 +44,4 @@ def body():
     fine("the build is in its folder")
 
 
-main(body)
+body()

@@ -1,12 +1,12 @@
-#!/usr/bin/env python3
 """On a disk with no holes, an update that has just fitted can be finished after a kill."""
 
 import os
 import re
 from pathlib import Path
 
-from exfat_lib import card, leave
-from folders_lib import MB, bug, differences, fine, get, install, main, need, noise, publish
+from harness import MB, bug, fine, need, noise
+from harness.disks import card, leave
+from harness.folders import differences, get, install, publish, up
 
 
 def body():
@@ -31,4 +31,5 @@ def body():
     fine("it was finished")
 
 
-main(body)
+up.start()
+body()

@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """On ext4, an update that adds 25,000 files and only just fits is refused for room after a kill, with the game broken.
 
 Expected: the next call finishes the update. With CONTROL=1 it is not killed.
@@ -7,10 +6,10 @@ Expected: the next call finishes the update. With CONTROL=1 it is not killed.
 import os
 import re
 import time
-from pathlib import Path
 
-from folders_lib import CONTROL, MB, bug, differences, fine, get, install, main, mount, need, noise, publish, sh
-from folders_lib import start_get as start
+from harness import CONTROL, MB, bug, fine, need, noise
+from harness.disks import leave, mount_ext4
+from harness.folders import differences, get, install, publish, start_get, up
 
 
 def body():
@@ -19,17 +18,15 @@ def body():
     new = {**old, "a.pak": b"abc" + pack, **{f"s/{n % 10}/{n}": b"%d" % n for n in range(25_000)}}
     publish("kestrel-1.0", old)
     publish("kestrel-1.1", new)
-    sh("truncate", "-s", "240M", "image")
-    sh("mkfs.ext4", "-q", "-b4096", "-m0", "-N", "50000", "image")
-    mount("image", "disk", "-o", "loop")
+    mount_ext4()
     install("kestrel-1.0", "disk/game", old, "--unicast-only")
     room = os.statvfs("disk")
-    Path("disk/other").write_bytes(bytes(room.f_bavail * room.f_frsize - 2 * MB))
+    leave(2 * MB, "disk")
     _, words = get("kestrel-1.1", "disk/game", "--unicast-only")
     need(lacking := re.search(r"(\d+) more bytes", words), words)
     os.truncate("disk/other", os.path.getsize("disk/other") - int(lacking[1]) - 4096)
     if not CONTROL:
-        update = start("kestrel-1.1", "disk/game", "--unicast-only")
+        update = start_get("kestrel-1.1", "disk/game", "--unicast-only")
         while update.poll() is None and room.f_ffree - os.statvfs("disk").f_ffree < 15_000:
             time.sleep(0.005)
         update.kill()
@@ -43,4 +40,5 @@ def body():
     fine("it was refused with the old build whole")
 
 
-main(body)
+up.start()
+body()

@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """On exFAT through FUSE, a long file gets its name by a copy, since a rename could replace a save.
 
 Expected: the update asks for the copy's room before any change, and a copy that is killed or cancelled leaves
@@ -9,26 +8,17 @@ import os
 import re
 from pathlib import Path
 
-from folders_lib import MB, bug, differences, fine, get, install, main, need, noise, publish, sh
+from harness import MB, bug, fine, need, noise
+from harness.disks import card
+from harness.folders import differences, get, install, publish, up
 
-GAME = "disk/game"
-
-
-def mount_exfat(size):
-    sh("truncate", "-s", size, "disk.img")
-    sh("mkfs.exfat", "disk.img")
-    Path("disk").mkdir()
-    device = sh("losetup", "--find", "--show", "disk.img").strip()
-    try:
-        sh("mount.exfat-fuse", device, "disk")
-    finally:
-        sh("losetup", "--detach", device)
+GAME = "card/game"
 
 
 def leave_free(room):
-    Path("disk/filler").touch()
-    found = os.statvfs("disk")
-    os.truncate("disk/filler", os.path.getsize("disk/filler") + found.f_bavail * found.f_frsize - room)
+    Path("card/filler").touch()
+    found = os.statvfs("card")
+    os.truncate("card/filler", os.path.getsize("card/filler") + found.f_bavail * found.f_frsize - room)
 
 
 def check(name, tree):
@@ -42,7 +32,6 @@ def body():
     two = {**one, "main.pak": b"1.1" + one["main.pak"]}
     publish("kestrel-1.0", one)
     publish("kestrel-1.1", two)
-    mount_exfat(300 * MB)
     install("kestrel-1.0", GAME, one)
 
     leave_free(100 * MB)
@@ -53,7 +42,7 @@ def body():
     leave_free(101 * MB + int(lacking[1]))
     check("kestrel-1.1", two)
 
-    os.remove("disk/filler")
+    os.remove("card/filler")
     pack = Path(GAME, "main.pak").resolve()
     for signal, name, tree in ("KILL", "kestrel-1.0", one), ("INT", "kestrel-1.1", two):
         # Each write is slow, so that the signal is heeded long before the last.
@@ -67,4 +56,6 @@ def body():
     fine("the pack was copied")
 
 
-main(body)
+up.start()
+with card("32K", 300 * MB):
+    body()

@@ -1,10 +1,10 @@
-#!/usr/bin/env python3
 """A folder that was moved elsewhere can go back to the build that its own was published --from.
 
 With CONTROL=1 its record moves with it.
 """
 
-from folders_lib import CONTROL, MB, bug, differences, fine, get, install, main, noise, publish, sh
+from harness import CONTROL, MB, bug, fine, noise, sh
+from harness.folders import differences, get, install, publish, up
 
 
 def body():
@@ -20,4 +20,5 @@ def body():
     fine("it was rolled back")
 
 
-main(body)
+up.start()
+body()

@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """On an exFAT card with clusters of 128 KiB, an update counts the room of its new folders.
 
 It is refused with the old build whole, and is applied once it has the room that it has asked for.
@@ -7,8 +6,9 @@ It is refused with the old build whole, and is applied once it has the room that
 import os
 import re
 
-from exfat_lib import card, leave
-from folders_lib import MB, bug, differences, fine, get, install, main, noise, publish
+from harness import MB, bug, fine, noise
+from harness.disks import card, leave
+from harness.folders import differences, get, install, publish, up
 
 
 def body():
@@ -30,4 +30,5 @@ def body():
     fine("the folder was always a whole build")
 
 
-main(body)
+up.start()
+body()

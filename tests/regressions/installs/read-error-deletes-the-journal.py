@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """A journal that can't be read once must stay, or a ruined game would look ready to run.
 
 1. Install 1.0. Get 1.1, which rewrites a pack, and kill `get` once it has freed 8 MiB of the old pack.
@@ -12,7 +11,8 @@ import os
 import signal
 from pathlib import Path
 
-from folders_lib import CONTROL, MB, bug, differences, end, fine, get, install, main, need, noise, publish, start_get
+from harness import CONTROL, MB, bug, fine, need, noise
+from harness.folders import differences, end, get, install, publish, start_get, up
 
 
 def failing(paths, calls, fault):
@@ -48,4 +48,5 @@ def body():
     fine("the folder was a whole build or had a journal, and the update then finished")
 
 
-main(body)
+up.start()
+body()

@@ -1,11 +1,11 @@
-#!/usr/bin/env python3
 """An unreadable sector in a long pack, in a folder's record or at the end of a file stops no update."""
 
 import shutil
 from pathlib import Path
 
-from folders_lib import MB, admin, bug, differences, fine, get, install, main, noise, publish
-from worn_lib import FOR_GOOD, UNTIL_WRITTEN, spoil, worn_disk
+from harness import MB, bug, fine, noise
+from harness.disks import FOR_GOOD, UNTIL_WRITTEN, spoil, worn_disk
+from harness.folders import differences, get, install, publish, up
 
 
 def body():
@@ -30,7 +30,7 @@ def body():
 
         title = pack[: 5 * MB + 99]
         Path("source").write_bytes(title)
-        admin("publish", "source", "--name", "pack")
+        up.admin("publish", "source", "--name", "pack")
         for length in len(title), 4 * MB + 99, 6 * MB:
             Path("disk/pack").write_bytes(pack[:length])
             spoil("disk/pack", min(length, len(title)) - 1)
@@ -40,4 +40,5 @@ def body():
     fine("each was mended")
 
 
-main(body)
+up.start()
+body()

@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """A paused download resumes though the first or last sector of its `.resume` can't be read.
 
 The drive remaps the sector when it is written.
@@ -9,14 +8,15 @@ import signal
 import time
 from pathlib import Path
 
-from folders_lib import CONTROL, MB, admin, bug, differences, end, fine, get, main, need, noise, start_get
-from worn_lib import spoil, worn_disk
+from harness import CONTROL, MB, bug, fine, need, noise
+from harness.disks import spoil, worn_disk
+from harness.folders import differences, end, get, start_get, up
 
 
 def body():
     pack, record = noise("pack", 15 * MB + 99), Path("disk/pack.resume")
     Path("source").write_bytes(pack)
-    admin("publish", "source", "--name", "pack")
+    up.admin("publish", "source", "--name", "pack")
     with worn_disk():
         for offset in 0, -1:
             first = start_get("pack", "disk/pack", "--unicast-only", "--max-rate", "1Mbit")
@@ -39,4 +39,5 @@ def body():
     fine("it resumed")
 
 
-main(body)
+up.start()
+body()

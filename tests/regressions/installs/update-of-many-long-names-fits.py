@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """On ext4, an update that adds 25,000 files with long names fits in the room that it asks for.
 
 Expected: it finishes, or is refused with the old build whole. With CONTROL=1 the names are
@@ -10,8 +9,9 @@ import re
 import time
 from pathlib import Path
 
-from folders_lib import CONTROL, MB, bug, differences, fine, get, install, main, mount, need, noise, publish, sh
-from folders_lib import start_get as start
+from harness import CONTROL, MB, bug, fine, need, noise
+from harness.disks import leave, mount_ext4
+from harness.folders import differences, get, install, publish, start_get, up
 
 NAME, TAKEN = 16 if CONTROL else int(os.environ.get("NAME", 160)), int(os.environ.get("TAKEN", 0))
 
@@ -22,16 +22,14 @@ def body():
     new = {**old, "z.exe": b"new", **added}
     publish("kestrel-1.0", old)
     publish("kestrel-1.1", new)
-    sh("truncate", "-s", "240M", "image")
-    sh("mkfs.ext4", "-q", "-b4096", "-m0", "-N", "50000", "image")
-    mount("image", "disk", "-o", "loop")
+    mount_ext4()
     install("kestrel-1.0", "disk/game", old, "--unicast-only")
     room = os.statvfs("disk")
-    Path("disk/other").write_bytes(bytes(room.f_bavail * room.f_frsize - 20 * MB))
+    leave(20 * MB, "disk")
     _, words = get("kestrel-1.1", "disk/game", "--unicast-only")
     need(lacking := re.search(r"(\d+) more bytes", words), words)
     os.truncate("disk/other", os.path.getsize("disk/other") - int(lacking[1]) - 4096)
-    update = start("kestrel-1.1", "disk/game", "--unicast-only")
+    update = start_get("kestrel-1.1", "disk/game", "--unicast-only")
     while update.poll() is None and room.f_ffree - os.statvfs("disk").f_ffree < 15_000:
         time.sleep(0.005)
     Path("disk/more").write_bytes(bytes(TAKEN))
@@ -45,4 +43,5 @@ def body():
     bug(f"the folder lacks {lacks[0]} files of the old build and {lacks[1]} of the new: {words}")
 
 
-main(body)
+up.start()
+body()

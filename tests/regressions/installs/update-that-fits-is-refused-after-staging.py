@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """On ext4, an update that adds 25,000 files is given the room that it asks for, stages everything, and is refused.
 
 Expected: the update finishes. With CONTROL=1 it gets 1 MiB more than it asked for.
@@ -6,9 +5,10 @@ Expected: the update finishes. With CONTROL=1 it gets 1 MiB more than it asked f
 
 import os
 import re
-from pathlib import Path
 
-from folders_lib import CONTROL, MB, bug, differences, fine, get, install, main, mount, need, noise, publish, sh
+from harness import CONTROL, MB, bug, fine, need, noise
+from harness.disks import leave, mount_ext4
+from harness.folders import differences, get, install, publish, up
 
 
 def body():
@@ -16,12 +16,9 @@ def body():
     new = {**old, **{f"s/{n % 10}/{n}": b"%d" % n for n in range(25_000)}}
     publish("kestrel-1.0", old)
     publish("kestrel-1.1", new)
-    sh("truncate", "-s", "240M", "image")
-    sh("mkfs.ext4", "-q", "-b4096", "-m0", "-N", "50000", "image")
-    mount("image", "disk", "-o", "loop")
+    mount_ext4()
     install("kestrel-1.0", "disk/game", old, "--unicast-only")
-    room = os.statvfs("disk")
-    Path("disk/other").write_bytes(bytes(room.f_bavail * room.f_frsize - 2 * MB))
+    leave(2 * MB, "disk")
     _, words = get("kestrel-1.1", "disk/game", "--unicast-only")
     need(lacking := re.search(r"(\d+) more bytes", words), words)
     os.truncate("disk/other", os.path.getsize("disk/other") - int(lacking[1]) - (MB if CONTROL else 4096))
@@ -31,4 +28,5 @@ def body():
     fine("it was updated")
 
 
-main(body)
+up.start()
+body()

@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """A gateway cuts a download that has begun when its token expires, though the token's key has a grace.
 
 Two clients fetch one title, and both tokens expire meanwhile, as when the login service is down. Only the client
@@ -8,19 +7,22 @@ that came first has the grace. With CONTROL=1 the player is the only client.
 import subprocess as sp
 import time
 
-from grace_lib import trust
-from known_lib import CONTROL, on, run
+from harness import CONTROL, inside, verdict
+from harness.bridge import host
+from harness.consoles import start_gateway
+from harness.logins import login_service
+from harness.provider import Provider
 
 
-def case(fleet):
-    fleet.found(1)
-    fleet.title("game", 60e6)
-    sign = trust(fleet)
-    fleet.gateway(199, "--store store --max-rate 4Mbit")
+def case(lab):
+    lab.found(1)
+    lab.title("game", 60e6)
+    sign = login_service(lab, "--platform red --grace 1d")
+    start_gateway(lab, host("home", 200), "--store store --max-rate 4Mbit")
 
     def start(name, token):
         words = ["curl", "-sf", "-o", name, "-H", f"Authorization: Bearer {token}", "http://127.0.0.1:4480/game"]
-        return sp.Popen(on(199) + words)
+        return sp.Popen(inside("home") + words)
 
     if not CONTROL:
         start("first", sign("other", 15))
@@ -37,4 +39,4 @@ def case(fleet):
     return False, "The download went on for a minute after its token's expiry."
 
 
-run(case)
+verdict(*case(Provider(slowest="10Mbit", fastest="50Mbit", threads=1)))

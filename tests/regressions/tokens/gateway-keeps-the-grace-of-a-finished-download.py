@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """At a gateway, an expired token starts a new download, if it has finished one of that title before.
 
 1. A client gets a whole title with a token whose key has a grace. The store is then cleared.
@@ -9,21 +8,26 @@
 
 import time
 
-from grace_lib import trust
-from known_lib import CONTROL, run, sh, until
+from harness import CONTROL, sh, until, verdict
+from harness.bridge import host
+from harness.consoles import Fetch, start_gateway
+from harness.logins import login_service
+from harness.provider import Provider
 
 
-def case(fleet):
-    fleet.found(1)
-    fleet.title("game", 2e6)
-    sign, ask = trust(fleet), fleet.gateway(199, "--store store")
+def case(lab):
+    lab.found(1)
+    source = lab.title("game", 2e6)
+    sign = login_service(lab, "--platform red --grace 1d")
+    start_gateway(lab, host("home", 200), "--store store")
     token, expiry = sign("player", 15), time.time() + 15
-    assert ask("game", sign("other", 15) if CONTROL else token) == 200, "the first download failed"
+    first = Fetch("home", "game", sign("other", 15) if CONTROL else token)
+    assert first.wait(15).has_all_of(source), "the first download failed"
     assert until(lambda: sh("find store -name object"), 10), "the first download did not end"
     sh("rm -r store/*/")
     time.sleep(expiry + 28 - time.time())
-    code = ask("game", token)
+    code = Fetch("home", "game", token).wait(15).status
     return code == 200, f"28 s after its expiry, with an empty store, the token got {code}."
 
 
-run(case)
+verdict(*case(Provider(slowest="10Mbit", fastest="50Mbit", threads=1)))

@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """A download that waits for a new token ends as revoked if it is given another identity's revoked one.
 
 1. A player's token expires during a download, which then waits for another.
@@ -8,28 +7,29 @@ A refused renewal should leave the download alone, so it should finish. With CON
 """
 
 import time
-from pathlib import Path
 
-from known_lib import CONTROL, ended, run, until
+from harness import CONTROL, ended, until, verdict
+from harness.consoles import Get
+from harness.provider import Provider
 
 
-def case(fleet):
-    fleet.found(1)
-    fleet.title("game", 20e6)
-    stranger = fleet.must("token stranger")
-    fleet.must("revoke stranger")
-    console = fleet.get(
-        "game", options="--unicast-only --max-rate 8Mbit --wait", token=fleet.must("token player --valid-for 8s")
+def case(lab):
+    lab.found(1)
+    source = lab.title("game", 20e6)
+    stranger = lab.token("stranger")
+    lab.admin("revoke stranger")
+    console = Get(
+        lab, None, "game", options="--unicast-only --max-rate 8Mbit --wait", token=lab.token("player --valid-for 8s")
     )
-    assert until(lambda: console.writes and time.time() - console.writes[-1] > 4, 40) and console.runs(), (
+    assert until(lambda: console.writes and time.time() - console.writes[-1] > 4, 40) and not console.ended, (
         console.last_line()
     )
     began = time.time()
     if not CONTROL:
-        Path(f"{console.out}.token").write_text(stranger)
+        console.token_file.write_text(stranger)
     time.sleep(10)
-    Path(f"{console.out}.token").write_text(fleet.must("token player"))
-    if ended(console.process, 60) == 0 and console.out.read_bytes() == Path("game").read_bytes():
+    console.token_file.write_text(lab.token("player"))
+    if ended(console.process, 60) == 0 and console.path.read_bytes() == source.read_bytes():
         return False, "The download finished."
     return (
         True,
@@ -37,4 +37,4 @@ def case(fleet):
     )
 
 
-run(case)
+verdict(*case(Provider(slowest="10Mbit", fastest="50Mbit", threads=1)))

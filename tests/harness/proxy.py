@@ -9,7 +9,8 @@ import ssl
 import subprocess
 import threading
 
-import clients_lib as lib
+from harness import PROGRAM, give_up, sh
+from harness.provider import Provider
 
 DATA = os.urandom(1 << 20)
 # What has reached the proxy, and the addresses from which the origin was asked. The proxy uses 127.0.0.1.
@@ -52,10 +53,10 @@ class Server(http.server.ThreadingHTTPServer):
 
 
 def start():
-    lib.fleet(edges=1)
+    Provider().found(1)
     new = "openssl req -x509 -newkey ed25519 -nodes"
-    lib.sh(f"{new} -keyout ca.key -out ca.pem -subj /CN=ca")
-    lib.sh(
+    sh(f"{new} -keyout ca.key -out ca.pem -subj /CN=ca")
+    sh(
         f"{new} -keyout s.key -out s.pem -subj /CN=s -CA ca.pem -CAkey ca.key -addext basicConstraints=CA:FALSE"
         " -addext subjectAltName=IP:127.0.0.1,IP:192.0.2.99,IP:2001:db8::99"
     )
@@ -75,10 +76,10 @@ def run(argv, proxy):
 
 def publish(url, name, proxy):
     return run(
-        [lib.T, "publish", "--fleet", "fleet", url, "--name", name, "--ca-file", "ca.pem", "--timeout", "2s"], proxy
+        [PROGRAM, "publish", "--fleet", "fleet", url, "--name", name, "--ca-file", "ca.pem", "--timeout", "2s"], proxy
     )
 
 
 def check_with_curl(url, proxy):
     if run(["curl", "-sSf", "--cacert", "ca.pem", "-o", "/dev/null", url], proxy).returncode or not TUNNELS:
-        lib.give_up("curl does not get through the proxy")
+        give_up("curl does not get through the proxy")
