@@ -294,8 +294,9 @@ pub async fn until(what: &str, mut holds: impl FnMut() -> bool) {
 /// A loopback IP of the edge's own and a port that is not ephemeral, so no one takes it while it is down.
 pub fn edge_spec() -> EdgeSpec {
     static NEXT: AtomicU8 = AtomicU8::new(0);
-    let ip =
-        Ipv4Addr::new(127, 77, NEXT.fetch_add(1, Ordering::Relaxed), rand::random_range(1..255));
+    // The drawn bytes keep apart the tests of other processes.
+    let draw = || rand::random_range(1..255);
+    let ip = Ipv4Addr::new(127, draw(), NEXT.fetch_add(1, Ordering::Relaxed), draw());
     let peer_address = SocketAddr::new(ip.into(), rand::random_range(20_000..30_000));
     EdgeSpec {
         console_address: SocketAddr::new(ip.into(), 443),

@@ -9,7 +9,7 @@ use std::path::Path;
 use anyhow::{Context, Result, bail};
 use minicbor_serde::from_slice as decode;
 use serde::Deserialize;
-use xxhash_rust::xxh3::xxh3_64;
+use twox_hash::XxHash3_64;
 
 use self::rows::Rows;
 use crate::state::State;
@@ -112,7 +112,8 @@ impl Log {
             // A stale entry can outlast the installing of a snapshot.
             Some((id, _)) if state.applied != Some(id) => return,
             Some((id, bytes)) => {
-                self.entries.insert(id.index, (id, self.is_version_1.then(|| xxh3_64(bytes))));
+                self.entries
+                    .insert(id.index, (id, self.is_version_1.then(|| XxHash3_64::oneshot(bytes))));
             }
         }
         if entry.is_none() || state.applied == committed {

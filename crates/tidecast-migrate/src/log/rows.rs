@@ -7,7 +7,7 @@ use std::path::Path;
 use anyhow::{Context, Result};
 use redb::backends::InMemoryBackend;
 use redb::{Database, ReadableTable, StorageBackend, TableDefinition};
-use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+use twox_hash::XxHash3_64;
 
 const ENTRIES: TableDefinition<u64, &[u8]> = TableDefinition::new("entries");
 const FACTS: TableDefinition<&str, &[u8]> = TableDefinition::new("facts");
@@ -53,7 +53,8 @@ impl Rows {
 }
 
 fn strip(key: &[u8], stored: &mut Vec<u8>) -> Result<()> {
-    let checksum = |value| xxh3_64_with_seed(value, xxh3_64(key)).to_be_bytes();
+    let checksum =
+        |value| XxHash3_64::oneshot_with_seed(XxHash3_64::oneshot(key), value).to_be_bytes();
     let parts = stored.split_last_chunk().filter(|(value, sum)| checksum(value) == **sum);
     let length = parts.context("a row does not match its checksum")?.0.len();
     stored.truncate(length);

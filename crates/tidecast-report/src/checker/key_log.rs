@@ -12,7 +12,7 @@ use tidecast_wire::ids::{ChannelIndex, LayerIndex};
 use tidecast_wire::layout::Layout;
 use tidecast_wire::schedule::Schedule;
 use tidecast_wire::tesla::{ChainKey, DISCLOSURE_LAG, INTERVALS};
-use xxhash_rust::xxh3::xxh3_64;
+use twox_hash::XxHash3_64;
 
 const CHAIN_BYTES: usize = (DISCLOSURE_LAG + INTERVALS) as usize * size_of::<ChainKey>();
 
@@ -57,7 +57,7 @@ impl LoggedKey {
     }
 
     fn parse(text: &[u8]) -> Option<Self> {
-        let key = Self { digest: xxh3_64(text), ..serde_json::from_slice(text).ok()? };
+        let key = Self { digest: XxHash3_64::oneshot(text), ..serde_json::from_slice(text).ok()? };
         let is_whole = key.plan.check(&key.layout).is_ok()
             && usize::from(key.channel) < key.plan.channels.len()
             && usize::from(key.layer) < key.plan.layers.len()

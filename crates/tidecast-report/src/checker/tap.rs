@@ -11,7 +11,7 @@ use tidecast_wire::keys::{CHANNEL_SUITE, HeaderKey, PacketKey};
 use tidecast_wire::packet::{HEADER_LEN, NUMBER_AT, SkipNotice, channel_id_of};
 use tidecast_wire::secret::Secret;
 use tidecast_wire::time::Time;
-use xxhash_rust::xxh3::xxh3_64;
+use twox_hash::XxHash3_64;
 
 use super::findings::{Findings, Unchecked};
 use super::key_log::LoggedKey;
@@ -136,7 +136,7 @@ impl Tap {
             // With the key's row and the number, the first byte is all that is left to vary.
             key.used.add(number, key.logged.digest as u32 ^ u32::from(plain[0]));
         } else if self.shared.note_fault(id, number, differing.unwrap_or(0)) {
-            key.used.add(number, xxh3_64(plain) as u32);
+            key.used.add(number, XxHash3_64::oneshot(plain) as u32);
         }
         if let Err(why) = differing {
             self.findings.give_up(why, 1);

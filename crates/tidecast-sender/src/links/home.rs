@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 
 use tidecast_wire::ids::EdgeId;
 use tidecast_wire::network_map::{LinkIndex, NetworkMap};
-use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+use twox_hash::XxHash3_64;
 
 /// A link gets as many homes as leave each with this share of an edge's load at most. Smaller
 /// pieces even the edges out better. In a map of 64 equal links, every edge is a home of them all.
@@ -40,7 +40,7 @@ impl Homes {
         let all_bps: f64 = map.access_links().map(|link| map.path_rate_bps(link) as f64).sum();
         let link = |index| {
             let name = map.link(index).name.as_str();
-            (xxh3_64(name.as_bytes()), map.path_rate_bps(index) as f64 / all_bps)
+            (XxHash3_64::oneshot(name.as_bytes()), map.path_rate_bps(index) as f64 / all_bps)
         };
         Self(map.indices().map(link).collect())
     }
@@ -73,7 +73,7 @@ impl Homes {
     }
 
     fn rank(&self, link: LinkIndex, edge: EdgeId) -> Reverse<u64> {
-        Reverse(xxh3_64_with_seed(&edge.0.to_le_bytes(), self.0[usize::from(link)].0))
+        Reverse(XxHash3_64::oneshot_with_seed(self.0[usize::from(link)].0, &edge.0.to_le_bytes()))
     }
 }
 

@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 
 use tidecast_wire::time::Time;
-use xxhash_rust::xxh3::xxh3_64;
+use twox_hash::XxHash3_64;
 
 use super::usage::LinkUsage;
 use crate::base::tuning::{FEW, HOLD, JAM_ONE_IN};
@@ -23,7 +23,7 @@ pub(crate) struct Branch(pub(super) u8);
 impl Branch {
     /// The branch that has this identity or link's name.
     pub fn named(name: &str) -> Self {
-        Self((xxh3_64(name.as_bytes()) % u64::from(u64::BITS)) as u8)
+        Self((XxHash3_64::oneshot(name.as_bytes()) % u64::from(u64::BITS)) as u8)
     }
 }
 

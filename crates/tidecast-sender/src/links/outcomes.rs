@@ -18,7 +18,7 @@ use tidecast_wire::ids::{ConsoleId, Name};
 use tidecast_wire::network_map::{LinkIndex, NetworkMap};
 use tidecast_wire::time::{FleetTime, Time};
 use tidecast_wire::title_id::TitleId;
-use xxhash_rust::xxh3::xxh3_64_with_seed;
+use twox_hash::XxHash3_64;
 
 use crate::census::Provisional;
 use crate::census::stays::StayId;
@@ -144,18 +144,18 @@ impl DownloadId {
     pub(crate) fn new(console: &ConsoleId, title: TitleId) -> Self {
         // Edges of 0.5 must get the same hash, so it has only the number.
         let seed = title.number().on_the_wire().into();
-        Self { hash: xxh3_64_with_seed(console.as_str().as_bytes(), seed) }
+        Self { hash: XxHash3_64::oneshot_with_seed(seed, console.as_str().as_bytes()) }
     }
 
     /// Names its stay at the edge whose offer had this time.
     pub(crate) fn of_stay(self, offered: FleetTime) -> StayId {
-        StayId(xxh3_64_with_seed(&offered.0.as_micros().to_le_bytes(), self.hash))
+        StayId(XxHash3_64::oneshot_with_seed(self.hash, &offered.0.as_micros().to_le_bytes()))
     }
 
     /// Names the report of its completion that followed so many `tries`.
     pub(crate) fn of_completion(self, elapsed_ms: u64, tries: u8) -> Self {
         let report = [elapsed_ms, tries.into()].map(u64::to_le_bytes);
-        Self { hash: xxh3_64_with_seed(report.as_flattened(), self.hash) }
+        Self { hash: XxHash3_64::oneshot_with_seed(self.hash, report.as_flattened()) }
     }
 }
 

@@ -18,7 +18,7 @@ use tidecast_wire::relay::{
     MAX_NAMED_RELAYS, MAX_RELAY_TITLES, RelayKey, RelayState, TICKET_RENEWAL,
 };
 use tidecast_wire::time::Time;
-use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+use twox_hash::XxHash3_64;
 
 use crate::base::count::Count;
 use crate::base::lock::lock;
@@ -245,7 +245,7 @@ impl Relays {
             return Vec::new();
         };
         let number = title.number.on_the_wire();
-        let seed = xxh3_64(console.as_str().as_bytes());
+        let seed = XxHash3_64::oneshot(console.as_str().as_bytes());
         let round = (now.0.as_secs() / TICKET_RENEWAL.as_secs()).wrapping_add(seed);
         let rank = |(distance, relay): (usize, &Relay)| {
             let &Relay { key, link, origin, .. } = relay;
@@ -267,7 +267,7 @@ impl Relays {
                 && !(is_filling && map.relays_at(link).any(is_ready));
             // Weighted rendezvous hashing.
             let seed = if is_filling { number.into() } else { seed };
-            let draw = (xxh3_64_with_seed(&key.0, seed) as f64 + 1.0) / u64::MAX as f64;
+            let draw = (XxHash3_64::oneshot_with_seed(seed, &key.0) as f64 + 1.0) / u64::MAX as f64;
             let order =
                 ((!stays, is_full, distance, is_filling), -draw.ln() / relay.rate_bps as f64);
             let may_hold = relay.may_hold(name)

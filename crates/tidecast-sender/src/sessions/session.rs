@@ -16,7 +16,7 @@ use tidecast_wire::pacer::Pacer;
 use tidecast_wire::processor::prefetch;
 use tidecast_wire::refusal::Refusal;
 use tidecast_wire::time::{Time, TimeOfDay};
-use xxhash_rust::xxh3::xxh3_64;
+use twox_hash::XxHash3_64;
 
 use super::admission::{edges, released, standing};
 use super::connections::Tell;
@@ -110,7 +110,7 @@ impl Session {
         let (stack, progress) = (moment.catalogue.stack_of(address), Progress::new(now));
         let lines = fleet_view.links.map.description();
         let claim = progress.claim(&title.layout, links.lines(links.map.link_of(address)));
-        let lot = (xxh3_64(identity.console.as_str().as_bytes()) >> 32) as u32;
+        let lot = (XxHash3_64::oneshot(identity.console.as_str().as_bytes()) >> 32) as u32;
         let needs = Needs { layers: progress.layers(), claim, lot, ..Needs::default() };
         let attachment = Attachment::new(now, links, (address, stack), title, needs);
         let counted = (!identity.is_relay()).then(|| {

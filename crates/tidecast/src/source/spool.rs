@@ -4,13 +4,14 @@
 //! match is dropped, so a power cut costs a download and never a wrong title.
 
 use std::fs::{self, File};
+use std::hash::Hasher;
 use std::io::{self, Read};
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::Xxh3;
+use twox_hash::XxHash3_64;
 
 use super::{CHUNK, cant_write};
 
@@ -40,7 +41,7 @@ pub struct Spool {
     file: File,
     version: Version,
     held: u64,
-    checksum: Xxh3,
+    checksum: XxHash3_64,
     checkpoint_at: u64,
 }
 
@@ -80,7 +81,7 @@ impl Spool {
     }
 
     pub fn checksum(&self) -> u64 {
-        self.checksum.digest()
+        self.checksum.finish()
     }
 
     /// Up to `most` of the bytes that it holds from `offset`.
@@ -92,13 +93,13 @@ impl Spool {
 
     /// Drops what it holds, to take `version` from its first byte.
     pub fn start(&mut self, version: Version) -> Result<()> {
-        (self.version, self.held, self.checksum) = (version, 0, Xxh3::new());
+        (self.version, self.held, self.checksum) = (version, 0, XxHash3_64::new());
         self.file.set_len(0).and_then(|()| self.checkpoint()).with_context(|| self.cant_write())
     }
 
     pub fn append(&mut self, bytes: &[u8]) -> Result<()> {
         self.file.write_all_at(bytes, self.held).with_context(|| self.cant_write())?;
-        self.checksum.update(bytes);
+        self.checksum.write(bytes);
         self.held += bytes.len() as u64;
         if self.held >= self.checkpoint_at + CHECKPOINT_EVERY {
             self.checkpoint().with_context(|| self.cant_write())?;
@@ -117,15 +118,15 @@ impl Spool {
         self.file.set_len(held).ok()?;
         let mut buffer = vec![0; CHUNK];
         while let read @ 1.. = self.file.read(&mut buffer).ok()? {
-            self.checksum.update(&buffer[..read]);
+            self.checksum.write(&buffer[..read]);
         }
         (self.version, self.held, self.checkpoint_at) = (version, held, held);
-        (self.checksum.digest() == checksum).then_some(())
+        (self.checksum.finish() == checksum).then_some(())
     }
 
     fn checkpoint(&mut self) -> io::Result<()> {
         self.checkpoint_at = self.held;
-        let (version, held, checksum) = (self.version.clone(), self.held, self.checksum.digest());
+        let (version, held, checksum) = (self.version.clone(), self.held, self.checksum.finish());
         let text = serde_json::to_string(&Checkpoint { version, held, checksum })?;
         // Overwritten in place, since some file systems flush a file that is truncated and rewritten.
         let file = open_private(&self.checkpoint_path())?;

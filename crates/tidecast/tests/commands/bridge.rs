@@ -1,7 +1,7 @@
 //! Network namespaces around snooping bridges that have no link out.
 
 use std::cell::RefCell;
-use std::sync::{Condvar, Mutex};
+use std::fs::File;
 
 use rustix::process::setpriority_process;
 use serde_json::Value;
@@ -29,38 +29,29 @@ pub struct Bridge {
     prefix: &'static str,
 }
 
-/// How many tests have a turn, and whether they are those that run apart.
-static TURNS: (Mutex<(usize, bool)>, Condvar) = (Mutex::new((0, false)), Condvar::new());
-
-struct Turn;
-
-impl Turn {
-    fn take(is_apart: bool) -> Self {
-        let is_taken = |&mut (count, kind): &mut _| count > 0 && kind != is_apart;
-        let mut turns = TURNS.1.wait_while(TURNS.0.lock().unwrap(), is_taken).unwrap();
-        *turns = (turns.0 + 1, is_apart);
-        Self
-    }
-}
-
-impl Drop for Turn {
-    fn drop(&mut self) {
-        TURNS.0.lock().unwrap().0 -= 1;
-        TURNS.1.notify_all();
-    }
+/// Waits until no test of the other kind runs, and keeps those out until the file is closed.
+/// The locks are on files, since each test may be a process of its own.
+fn take_turn(own: &str, other: &str) -> File {
+    let open =
+        |name| File::create(format!("{}/bridge-{name}", env!("CARGO_TARGET_TMPDIR"))).unwrap();
+    let (gate, turn) = (open("gate"), open(own));
+    gate.lock().unwrap();
+    open(other).lock().unwrap();
+    turn.lock_shared().unwrap();
+    turn
 }
 
 impl Bridge {
     /// Runs `test` on a thread in the bridge's namespace, from which the operator reaches every host.
     pub fn run(network: &'static str, prefix: &'static str, test: fn(&Self)) {
-        let _turn = Turn::take(false);
+        let _turn = take_turn("together", "apart");
         Self::run_now(network, prefix, test);
     }
 
     /// The same, while no test of [`Self::run`] competes at its priority. It is for the few whose
     /// bytes depend on how promptly each host and line runs.
     pub fn run_apart(network: &'static str, prefix: &'static str, test: fn(&Self)) {
-        let _turn = Turn::take(true);
+        let _turn = take_turn("apart", "together");
         Self::run_now(network, prefix, test);
     }
 

@@ -45,6 +45,7 @@ pub fn events(events: &[&str]) -> String {
 }
 
 /// The cores that labs have taken. A machine with more than one lab for each would measure itself.
+/// Where each test is a process, `.config/nextest.toml` shares out the cores instead.
 static PLAYING: (Mutex<usize>, Condvar) = (Mutex::new(0), Condvar::new());
 
 /// A folder with a scenario in it, and the cores to play it on.
