@@ -567,3 +567,4 @@ Each entry says how a bug showed, what caused it, what was tried and what the fi
 | [1306](bug-1306-what-the-check-for-lapsed-bans-left.md) | What the check for lapsed bans left |
 | [1309](bug-1309-regressions-of-the-last-fixes-to-updates.md) | What the fixes of bugs 1273 and 1274 broke |
 | [1312](bug-1312-test-killed-a-voter-too-soon.md) | A test killed an old voter before a change of voters had ended |
+| [1520](bug-1520-console-aborted-after-epochs-fell.md) | A console aborted after its fleet's epoch numbers fell |

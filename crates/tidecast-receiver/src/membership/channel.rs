@@ -1,5 +1,7 @@
 //! A channel that an edge has announced: its keys, its sources, and the layers that are joined.
 
+#[cfg(test)]
+mod fixture;
 mod recount;
 #[cfg(feature = "summaries")]
 mod summary;

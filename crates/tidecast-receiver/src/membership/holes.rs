@@ -24,6 +24,11 @@ impl Holes {
         }
     }
 
+    /// The next packet may be due at any time. The total never falls, since layers count from it.
+    pub fn forget_schedule(&mut self) {
+        self.latest_due = None;
+    }
+
     pub fn total(&self) -> Duration {
         self.total
     }

@@ -49,50 +49,19 @@ impl Channel {
 
 #[cfg(test)]
 mod tests {
-    use std::net::SocketAddr;
-    use std::time::Duration;
-
-    use tidecast_wire::catalogue::{EPOCH_LENGTH, Plan};
-    use tidecast_wire::frame;
-    use tidecast_wire::ids::{ChannelId, ObjectId};
     use tidecast_wire::keys::{CHANNEL_SUITE, ChannelKey, HeaderKey, PacketKey};
-    use tidecast_wire::layout::Layout;
     use tidecast_wire::packet::{HEADER_LEN, NUMBER_AT};
     use tidecast_wire::secret::Secret;
     use tidecast_wire::time::Time;
 
     use super::*;
-    use crate::membership::{keyring::Epoch, sources::Sources};
-    use crate::outbox::Outbox;
+    use crate::membership::channel::fixture::on_one_layer;
     use crate::summary::GroupCount;
 
     #[test]
     fn a_summary_counts_only_if_the_consoles_key_opens_its_witness() {
-        let (now, outbox) = (Time::default(), &mut Outbox::default());
-        let (id, group) = (ChannelId([0; 8]), "232.0.0.0:4434".parse::<SocketAddr>().unwrap());
-        let layout = Layout::new(ObjectId([0; 32]), 1 << 20, 14).unwrap();
-        let plan = Plan::for_lines(&layout, 1_000_000..=1_000_000, None);
-        let announce = frame::Announce {
-            channel: id,
-            source: group.ip(),
-            group,
-            cipher_suite: CHANNEL_SUITE.tls_number(),
-            header_secret: Secret::new([1; 32]),
-            max_rate_kibps: 0,
-            max_ack_delay: Duration::ZERO,
-            ack_eliciting_threshold: 0,
-            reordering_threshold: 0,
-            max_authentication_delay: Duration::ZERO,
-        };
-        let mut channel = Channel::new(layout, &plan, 0, announce, Sources::new(group.ip(), &[]));
-        let secret = Secret::new([2; 32]);
-        let epoch = Epoch { start: Default::default(), starts: now, ends: now + EPOCH_LENGTH };
-        channel.add_key(
-            frame::Key { channel: id, sequence: 0, from_packet_number: 0, secret },
-            epoch,
-            outbox,
-        );
-        channel.join(now, 0, outbox);
+        let (mut channel, now) = (on_one_layer(), Time::default());
+        let (plan, group) = (channel.plan.clone(), channel.group);
 
         let counted = [3, 2].map(|secret| {
             let key = ChannelKey { secret: Secret::new([secret; 32]), ..channel.keys[0].0.clone() };
