@@ -46,6 +46,14 @@ pub enum Error {
         "the folder holds {0}, which is no version of this build, and whose files would be deleted"
     )]
     AnotherGame(String),
+    /// Kept pieces are of a version of a file that the folder no longer has.
+    #[error("the pieces are of {path:?} as it is in {build:?}, so install that build first")]
+    NeedsBuild {
+        /// The file, from the top of the folder.
+        path: String,
+        /// The name of a build that has that version, or else its hash.
+        build: String,
+    },
     /// Another update has the folder.
     #[error("another program is updating the folder")]
     Busy,

@@ -37,7 +37,7 @@ pub use index::{Index, Part, Patch};
 pub use install::{Install, InstallControl, InstallProgress, Installed};
 pub use manifest::BuildId;
 pub use publish::{Build, Listing, OutwardLinks, Release, Report, Task};
-pub use update::{Replaced, Stage};
+pub use update::{Onto, Replaced, Stage, put_back};
 
 /// The formats, and the update apart from its disk and network. They are public for tests and
 /// benchmarks that need no fleet.
@@ -47,5 +47,5 @@ pub mod internals {
     pub use crate::disk::{Change, Disk, FileStat, Folder, Proven, Room, Stat, Traces, User};
     pub use crate::manifest::{Draft, Kind, Manifest, hash_piece};
     pub use crate::pack::{Buffers, Copy, Extent, Recipe, Table};
-    pub use crate::update::{Request, Source, preload, update};
+    pub use crate::update::{PiecesTable, Request, Source, preload, put_back_on, update};
 }

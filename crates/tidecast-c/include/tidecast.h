@@ -60,6 +60,8 @@ enum tidecast_status
     TIDECAST_STATUS_ANOTHER_GAME = 15,
     // The process has too little memory left for a download. A new one resumes once there is more.
     TIDECAST_STATUS_NO_MEMORY = 16,
+    // Kept pieces are of another version of their file. The message names the build to install first.
+    TIDECAST_STATUS_NEEDS_BUILD = 17,
     // The fleet refused, for a reason that has no status of its own, such as a full edge.
     TIDECAST_STATUS_REFUSED = 100,
     // The token is malformed, or no key that the fleet trusts has signed it.
@@ -526,12 +528,28 @@ tidecast_status tidecast_download_preload(const struct tidecast_download *downlo
 
 // Calls `visit` for each changed or damaged file that an install has replaced so far, even one that failed.
 // Tell the player of each, since it may be a save. Both paths start at the top of the folder, and last
-// until `visit` returns. `kept_as` has the old bytes. It is NULL if a file of over 64 MiB was repaired in place.
+// until `visit` returns. `kept_as` is the whole old file. It is NULL if `tidecast_download_kept_pieces` has that file.
 tidecast_status tidecast_download_replaced(const struct tidecast_download *download,
                                            void (*visit)(void *context,
                                                          const char *path,
                                                          const char *kept_as),
                                            void *context);
+
+// Calls `visit` for each file of over 64 MiB of which an install has kept only the pieces that differed from
+// the build's. `pieces` is the file that has them, for `tidecast_put_back`. The paths are as in
+// `tidecast_download_replaced`.
+tidecast_status tidecast_download_kept_pieces(const struct tidecast_download *download,
+                                              void (*visit)(void *context,
+                                                            const char *path,
+                                                            const char *pieces),
+                                              void *context);
+
+// Puts kept `pieces` back into their file in `folder`, and syncs it. It needs no network, and overwrites only
+// bytes of the installed build. If an update has changed that file, it gives `TIDECAST_STATUS_NEEDS_BUILD`.
+// With a nonzero `any_version` it writes them at their old offsets even so, which may break the file.
+tidecast_status tidecast_put_back(const char *folder,
+                                  const char *pieces,
+                                  uint32_t any_version);
 
 // Calls `each` for every paused download that has files in `folder`, oldest first. With a NULL
 // folder, it lists those of storages that have no `scratch_path`. `context` may be NULL.

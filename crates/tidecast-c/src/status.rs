@@ -46,6 +46,8 @@ pub enum Status {
     AnotherGame = 15,
     /// The process has too little memory left for a download. A new one resumes once there is more.
     NoMemory = 16,
+    /// Kept pieces are of another version of their file. The message names the build to install first.
+    NeedsBuild = 17,
     /// The fleet refused, for a reason that has no status of its own, such as a full edge.
     Refused = 100,
     /// The token is malformed, or no key that the fleet trusts has signed it.

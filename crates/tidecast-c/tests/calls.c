@@ -660,6 +660,31 @@ static void folders(void) {
     CHECK(system("tidecast withdraw --fleet fleet game-1 && tidecast withdraw --fleet fleet game-2") == 0);
 }
 
+static void count_pieces(void *count, const char *path, const char *pieces) {
+    *(int *)count += strcmp(path, "pack") == 0 && strcmp(pieces, "pack.yours-1.pieces") == 0;
+}
+
+static void kept_pieces(void) {
+    CHECK(system("mkdir long && yes | head -c 70M >long/pack && tidecast publish --fleet fleet long --name long-1 && "
+                 "yes no | head -c 70M >long/pack && tidecast publish --fleet fleet long --name long-2") == 0);
+    tidecast_download *it = download_of("long-1");
+    OK(tidecast_download_to_folder(it, "modded", NULL));
+    tidecast_download_free(it);
+    CHECK(system("echo mod | dd of=modded/pack bs=1M seek=9 conv=notrunc status=none && cp modded/pack own") == 0);
+    int kept = 0;
+    OK(tidecast_download_to_folder(it = download_of("long-2"), "modded", NULL));
+    OK(tidecast_download_kept_pieces(it, count_pieces, &kept));
+    tidecast_download_free(it);
+    CHECK(kept == 1 && same_files("long/pack", "modded/pack"));
+    INVALID(tidecast_put_back("modded", NULL, 0), "pieces");
+    FAILS(tidecast_put_back("modded", "pack.yours-1.pieces", 0), NEEDS_BUILD, "long-1");
+    OK(tidecast_download_to_folder(it = download_of("long-1"), "modded", NULL));
+    tidecast_download_free(it);
+    OK(tidecast_put_back("modded", "pack.yours-1.pieces", 0));
+    CHECK(same_files("own", "modded/pack") && system("rm -r long modded own") == 0);
+    CHECK(system("tidecast withdraw --fleet fleet long-1 && tidecast withdraw --fleet fleet long-2") == 0);
+}
+
 static void repair_in_place(void) {
     CHECK(system("cp large copy && echo rot | dd of=copy bs=1M seek=9 conv=notrunc status=none") == 0);
     tidecast_download *it = download_of("large");
@@ -675,7 +700,7 @@ int main(void) {
         CASE(bad_arguments), CASE(pinned_hash), CASE(pause_cancel_and_resume), CASE(several_titles),
         CASE(own_storage), CASE(token_renewal), CASE(refusals), CASE(no_multicast), CASE(empty_title),
         CASE(hotfix), CASE(own_storage_with_scratch), CASE(receiver_without_a_network), CASE(paused_downloads),
-        CASE(folders), CASE(repair_in_place),
+        CASE(folders), CASE(kept_pieces), CASE(repair_in_place),
     };
     token = output_of("cat token");
     for (size_t at = 0; at < sizeof cases / sizeof *cases; at++) {

@@ -32,6 +32,7 @@ mod network;
 mod output;
 mod paused;
 mod plan;
+mod put_back;
 mod relay;
 mod revoke;
 mod secrets;
@@ -73,6 +74,8 @@ enum Command {
     Publish(titles::Publish),
     /// Download a file, or install, update or repair a folder
     Get(get::Get),
+    /// Put back a player's changes to a long file, which an update has kept as pieces
+    PutBack(put_back::PutBack),
     /// List the unfinished downloads on this machine, and the room that they take
     Paused(paused::Paused),
     /// Delete an unfinished download
@@ -186,6 +189,7 @@ impl Command {
             Self::Up(command) => command.run()?,
             Self::Publish(command) => command.run()?,
             Self::Get(command) => command.run()?,
+            Self::PutBack(command) => command.run()?,
             Self::Paused(command) => command.run()?,
             Self::Discard(command) => command.run()?,
             Self::Gateway(command) => command.run()?,

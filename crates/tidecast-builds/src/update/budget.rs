@@ -11,7 +11,7 @@ use super::room::{DISK_BLOCK, allowance, batch, bytes_of};
 use super::route::Route;
 use super::schedule::{Demand, Schedule};
 use super::site::Site;
-use super::survey::Survey;
+use super::survey::{Leaver, Survey};
 use super::work::Work;
 use crate::disk::{Disk, Room, Stat};
 use crate::error::{Error, Result, cant};
@@ -74,6 +74,7 @@ impl Budget {
         let bookkeeping =
             (survey.standing.len() + survey.is_kept.len()) as u64 * BOOKKEEPING + paths;
         reserve += bytes + names + bookkeeping + OWN_ENTRIES * DISK_BLOCK;
+        reserve += room_to_keep(survey, cluster);
         let spare = SPARE + OWN_ENTRIES * (cluster - DISK_BLOCK);
         if room.moves_by_copy {
             reserve += longest_moved(site, survey, target)?;
@@ -141,6 +142,15 @@ fn new_entries(
     };
     let new = survey.wrong(target).filter(|entry| !staged.contains(&entry.number));
     Ok(new.fold((0, 0), |(count, bytes), entry| (count + 1, bytes + room(entry))))
+}
+
+/// The room of the pieces files. A file that is kept whole takes no more than it did.
+fn room_to_keep(survey: &Survey, cluster: u64) -> u64 {
+    let room = |leaver: &Leaver| match &leaver.whose {
+        Whose::Mixed(difference) => difference.room().next_multiple_of(cluster),
+        Whose::Build | Whose::Player => 0,
+    };
+    survey.leaving.values().map(room).sum()
 }
 
 /// Of the files that get their names, and those that would be put back if the update were refused.

@@ -3,32 +3,21 @@
 //! The build's old files move into the work folder, where nothing else finds them, and the player's move
 //! aside. These real moves meet any mount, immutable file or missing right before a byte is lost.
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::BTreeSet;
 
-use super::claim::{KEPT_UP_TO, Refuge, Whose, claim, refuge};
 use super::guard::is_in_work;
 use super::journal::{Action, Journal};
-use super::site::{Hashes, Site};
-use super::source::Replaced;
-use super::survey::{Leaver, Standing, Survey};
+use super::keeping::{Departure, plan_departures, rehouse};
+use super::site::Site;
+use super::survey::{Standing, Survey};
 use super::work::{TAKEN, Work, make_folder, slot};
-use crate::disk::{Change, Disk, Stat, remove_all};
+use crate::disk::{Change, Disk, Stat};
 use crate::error::{Error, Result};
-use crate::manifest::{Manifest, folded, join, name_of, parent};
+use crate::manifest::{Manifest, join, parent};
 
 const OWNER_MAY_DO_ALL: u16 = 0o700;
 /// An empty file has this name for a moment in each folder that gains an entry.
 const TRIAL: &str = ".tidecast-trial";
-
-/// Something that leaves its place, as it was when that was decided.
-struct Departure {
-    from: String,
-    /// Its place in the work folder, through which even a file that is kept must pass.
-    slot: String,
-    to: String,
-    found: Stat,
-    hashes: Hashes,
-}
 
 /// Afterwards every name that the target needs is free, and the journal is binding. If it fails, all is
 /// as it was. [`Error::Changed`] means that the survey no longer holds.
@@ -38,31 +27,34 @@ pub fn clear(
     survey: &mut Survey,
     work: &Work,
 ) -> Result<()> {
-    let (departures, replaced) = choose_destinations(site, journal, survey)?;
+    let departures = plan_departures(site, journal, survey)?;
     // A refusal should not take a running game's files away even for a moment.
     check_users(site, &departures, |it| &it.from)?;
     let mut cleared = journal.clone();
     cleared.notes.is_binding = true;
-    cleared.notes.replaced.extend(replaced.iter().cloned());
     journal.notes.pending = actions(site, (&journal.target, survey), &departures)?;
 
     let outcome = (|| {
         make_folder(&mut site.disk, TAKEN)?;
+        departures.iter().try_for_each(|departure| departure.copy_pieces(site, journal))?;
         journal.write(&mut site.disk)?;
         journal.notes.pending.iter().try_for_each(|action| action.perform(site, work))?;
         check_users(site, &departures, |it| &it.to)?;
         departures.iter().try_for_each(|departure| departure.confirm(site))?;
+        cleared.notes.replaced.extend(departures.iter().filter_map(Departure::replaced));
         cleared.write(&mut site.disk)
     })();
     if let Err(error) = outcome {
-        return undo(site, journal).and(Err(error));
+        undo(site, journal)?;
+        departures.iter().try_for_each(|departure| departure.remove_draft(&mut site.disk))?;
+        return Err(error);
     }
     *journal = cleared;
-    for Departure { from, to, .. } in departures {
+    for departure in departures {
+        departure.replaced().into_iter().for_each(|file| site.source.tell(file));
         // The survey has counted on the file that left this place first.
-        survey.moved.entry(from).or_insert(to);
+        survey.moved.entry(departure.from).or_insert(departure.to);
     }
-    replaced.into_iter().for_each(|file| site.source.tell(file));
     Ok(())
 }
 
@@ -82,52 +74,6 @@ pub fn undo(site: &mut Site, journal: &mut Journal) -> Result<()> {
         true => journal.write(&mut site.disk),
         false => Journal::remove(&mut site.disk),
     }
-}
-
-fn choose_destinations(
-    site: &mut Site,
-    journal: &Journal,
-    survey: &Survey,
-) -> Result<(Vec<Departure>, Vec<Replaced>)> {
-    let slots = site.disk.list(TAKEN)?;
-    let mut promised: HashSet<_> = slots.iter().map(|name| folded(&join(TAKEN, name))).collect();
-    let (mut departures, mut replaced) = (Vec::new(), Vec::new());
-    for (place, leaver) in &survey.leaving {
-        let is_promised = |path: &str| promised.contains(&folded(path));
-        let mut to = slot(place);
-        while is_promised(&to) {
-            to = slot(&to);
-        }
-        let slot = to.clone();
-        let changed = || Error::Changed(place.clone());
-        let found = site.disk.stat(place)?.ok_or_else(changed)?;
-        let whose = claim(site, journal, (place, place), &found)?;
-        let mut hashes = match found {
-            Stat::Folder(_) => return Err(changed()),
-            _ if Leaver::new(whose, &found) != *leaver => return Err(changed()),
-            Stat::File(file) => site.hashes(place, file)?,
-            _ => Hashes::default(),
-        };
-        let kept_as = match leaver.whose {
-            Whose::Player => match refuge(site, journal, (place, place), is_promised)? {
-                Refuge::Free(aside) => {
-                    to.clone_from(&aside);
-                    Some(aside)
-                }
-                Refuge::Copy(copy) => {
-                    // It may go only if it still has the copy's bytes once it has moved.
-                    hashes = site.hashes_if_file(&copy)?;
-                    Some(copy)
-                }
-            },
-            Whose::Build | Whose::Damaged => None,
-        };
-        let path = place.clone();
-        replaced.extend((leaver.whose != Whose::Build).then_some(Replaced { path, kept_as }));
-        promised.extend([folded(&slot), folded(&to)]);
-        departures.push(Departure { from: place.clone(), slot, to, found, hashes });
-    }
-    Ok((departures, replaced))
 }
 
 /// Fails if a folder that must change is another user's, as after an update by root.
@@ -166,10 +112,7 @@ fn actions(
         trials.extend(gaining.contains(folder).then(|| Action::Try(join(folder, TRIAL))));
     }
     actions.extend(trials);
-    for Departure { from, slot, to, .. } in departures {
-        actions.push(Action::Move(from.clone(), slot.clone()));
-        actions.extend((slot != to).then(|| Action::Move(slot.clone(), to.clone())));
-    }
+    actions.extend(departures.iter().flat_map(Departure::moves));
     for folder in &survey.emptied {
         let Some(Stat::Folder(mode)) = site.disk.stat(folder)? else { continue };
         actions.push(Action::RemoveFolder(folder.clone(), mode));
@@ -188,22 +131,6 @@ fn check_users(
     let Some(user) = site.disk.user_of(&paths) else { return Ok(()) };
     let path = files.find(|it| *now_at(it) == user.path).map_or(&user.path, |it| &it.from).clone();
     Err(Error::InUse { path, program: user.program })
-}
-
-impl Departure {
-    /// Fails unless what has come into the work folder is what was claimed. Nothing can change it there.
-    fn confirm(&self, site: &mut Site) -> Result<()> {
-        let is_same = match (&self.found, site.disk.stat(&self.to)?) {
-            _ if !is_in_work(&self.to) => true,
-            // A file's times are too coarse to stake a save on.
-            (Stat::File(then), Some(Stat::File(now))) if then.is_shared == now.is_shared => {
-                let read = if now.size <= KEPT_UP_TO { Site::fresh_hashes } else { Site::hashes };
-                read(site, &self.to, now)? == self.hashes
-            }
-            (then, now) => Some(then) == now.as_ref(),
-        };
-        if is_same { Ok(()) } else { Err(Error::Changed(self.from.clone())) }
-    }
 }
 
 impl Action {
@@ -284,25 +211,11 @@ fn remove_trial(disk: &mut dyn Disk, path: &str) -> Result<()> {
     }
 }
 
-fn is_folder(disk: &mut dyn Disk, path: &str) -> Result<bool> {
+pub fn is_folder(disk: &mut dyn Disk, path: &str) -> Result<bool> {
     Ok(path.is_empty()
         || is_folder(disk, parent(path))? && matches!(disk.stat(path)?, Some(Stat::Folder(_))))
 }
 
 fn is_free(disk: &mut dyn Disk, path: &str) -> Result<bool> {
     Ok(is_folder(disk, parent(path))? && disk.stat(path)?.is_none())
-}
-
-/// Deals with a file that can't return, as the player has since used its name or removed its folder.
-fn rehouse(site: &mut Site, journal: &Journal, place: &str, slot: &str) -> Result<()> {
-    let Some(found) = site.disk.stat(slot)? else { return Ok(()) };
-    if claim(site, journal, (place, slot), &found)? != Whose::Build {
-        let is_reachable = is_folder(&mut site.disk, parent(place))?;
-        let place = if is_reachable { place } else { name_of(place) };
-        if let Refuge::Free(aside) = refuge(site, journal, (place, slot), |_| false)? {
-            site.rearrange(slot, Change::MoveTo(&aside))?;
-            site.source.tell(Replaced { path: place.into(), kept_as: Some(aside) });
-        }
-    }
-    remove_all(&mut site.disk, slot)
 }

@@ -18,6 +18,8 @@ pub type Hashes = Rc<[PieceHash]>;
 pub struct Site<'a> {
     pub disk: Guard<'a>,
     pub source: &'a mut dyn Source,
+    /// Whether the update does not fit beside the long files that it would rather keep whole.
+    pub is_short_of_room: bool,
     /// By the hash of its place, the stamp that a file had before it was read, and its hashes.
     seen: HashMap<PieceHash, (u64, Hashes)>,
     buffer: Vec<u8>,
@@ -28,7 +30,8 @@ pub struct Site<'a> {
 impl<'a> Site<'a> {
     pub fn new(disk: &'a mut dyn Disk, source: &'a mut dyn Source) -> Self {
         let (buffer, progress) = (vec![0; PIECE as usize], (Stage::Checking, 0, 0));
-        Self { disk: Guard::new(disk), source, seen: HashMap::new(), buffer, progress }
+        let (disk, seen) = (Guard::new(disk), HashMap::new());
+        Self { disk, source, is_short_of_room: false, seen, buffer, progress }
     }
 
     pub fn enter(&mut self, stage: Stage, total: u64) {

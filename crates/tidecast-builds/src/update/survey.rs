@@ -40,7 +40,7 @@ pub enum Standing {
     Absent,
 }
 
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, PartialEq)]
 pub struct Leaver {
     pub whose: Whose,
     pub is_shared: bool,

@@ -7,6 +7,7 @@
 //! - Bytes are freed only once every piece that is made from them is durable.
 
 use super::budget::Budget;
+use super::claim::KEPT_WHOLE_UP_TO;
 use super::clearing::clear;
 use super::commit::{Commit, set_modes};
 use super::journal::Journal;
@@ -21,6 +22,7 @@ use super::survey::{Standing, Survey};
 use crate::disk::{Change, Disk};
 use crate::error::{Error, Result};
 use crate::index::Part;
+use crate::manifest::{Entry, Manifest};
 use crate::pack::{Buffers, Frame};
 
 /// How often it looks at the folder afresh, if files keep changing, before it gives up.
@@ -85,6 +87,22 @@ impl<'a, 's> Transaction<'a, 's> {
 
     /// Afterwards the folder is the target. If that took a journal, it is still there.
     pub fn run(mut self) -> Result<()> {
+        let outcome = self.rounds();
+        let is_long = |file: Entry| file.kind.size() > KEPT_WHOLE_UP_TO;
+        let has_long_files = self.journal.builds().flat_map(Manifest::files).any(is_long);
+        let (Err(Error::DiskFull { needed }), true) = (&outcome, has_long_files) else {
+            return outcome;
+        };
+        self.site.is_short_of_room = true;
+        let outcome = self.rounds();
+        self.site.is_short_of_room = false;
+        outcome.map_err(|error| match error {
+            Error::DiskFull { needed: other } => Error::DiskFull { needed: other.min(*needed) },
+            error => error,
+        })
+    }
+
+    fn rounds(&mut self) -> Result<()> {
         for _ in 1..MAX_ROUNDS {
             match self.round() {
                 Err(Error::Changed(_)) => {}

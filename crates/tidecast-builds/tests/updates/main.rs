@@ -3,6 +3,7 @@
 mod crashes;
 mod durability;
 mod hostile;
+mod long_files;
 mod lost_indexes;
 mod meddling;
 mod memory_disk;

@@ -21,6 +21,8 @@ pub struct MemoryDisk {
     edits: Vec<(usize, Edit)>,
     record: Vec<u8>,
     pub has_no_holes: bool,
+    /// A file's stamps then show only which it is.
+    pub has_no_times: bool,
     /// It then keeps each name's first spelling.
     pub ignores_case: bool,
     /// It then has no links, no `?` in a name, and no name `aux`.
@@ -167,13 +169,14 @@ impl Disk for MemoryDisk {
             (Node::Link(target), _) => Stat::Link(target.clone()),
             (Node::File(mode, bytes), changes) => {
                 let blocks = bytes.chunks(4096).filter(|block| **block != [0; 4096][..block.len()]);
+                let changes = if self.has_no_times { 0 } else { *changes };
                 Stat::File(FileStat {
                     mode: *mode,
                     size: bytes.len() as u64,
                     allocated: blocks.count() as u64 * 4096,
                     is_shared: self.linked.contains(inode),
                     stamp: ((*inode as u64) << 32) + changes,
-                    written: *changes,
+                    written: changes,
                 })
             }
         }))

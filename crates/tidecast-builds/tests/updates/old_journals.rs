@@ -1,7 +1,7 @@
 //! Folders that version 0.5 installed, and updates that it began. It punched and mixed files under their own names.
 
 use tidecast_builds::internals::{Change, Disk};
-use tidecast_builds::{Error, Part, Patch, Replaced};
+use tidecast_builds::{Error, Part, Patch};
 
 use crate::player::{JOURNAL, Player};
 use crate::studio::Studio;
@@ -112,15 +112,15 @@ fn a_sparse_save_is_not_taken_for_a_file_that_was_half_punched() {
 }
 
 #[test]
-fn a_punched_pack_leaves_no_copy_and_is_named_if_its_bytes_cannot_be_proven() {
+fn a_punched_pack_leaves_only_the_pieces_that_cannot_be_proven() {
     let new = Tree::of(&[("game", 90_000)]);
     let old = new.clone().file("short", noise(1, 2 * MIB)).file("long", noise(2, MIB).repeat(65));
     let studio = Studio::publish(&[&old, &new], 0);
     let mut player = interrupted(&studio);
     player.disk.change("short", Change::Punch(0..MIB as u64)).unwrap();
     player.disk.change("long", Change::Punch(0..8192)).unwrap();
-    let costs = player.get_exactly(&studio, 1);
-    assert_eq!(costs.replaced, [Replaced { path: "long".into(), kept_as: None }]);
+    player.get_and_keep_pieces(&studio, 1, "long");
+    assert!(player.tree().bytes("long.yours-1.pieces").len() < MIB + 4096);
 }
 
 #[test]

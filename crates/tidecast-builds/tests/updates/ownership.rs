@@ -1,7 +1,7 @@
 //! Only its bytes make a file a build's.
 
+use tidecast_builds::Error;
 use tidecast_builds::internals::{Change, Disk};
-use tidecast_builds::{Error, Replaced};
 
 use crate::player::Player;
 use crate::studio::Studio;
@@ -40,9 +40,10 @@ fn a_long_file_is_repaired_in_place_only_if_some_of_it_is_the_builds() {
     let studio = Studio::publish(&[&pack(0)], 0);
     let mut player = Player::with(&studio, 0);
     player.damage("main.pak", 7 * MIB);
-    let costs = player.get_exactly(&studio, 0);
-    assert!(costs.written < 3 * MIB, "{costs:?}");
-    assert_eq!(costs.replaced, [Replaced { path: "main.pak".into(), kept_as: None }]);
+    let costs = player.get_and_keep_pieces(&studio, 0, "main.pak");
+    // One piece is kept, and one is staged and then written in its place.
+    assert!(costs.written < 4 * MIB, "{costs:?}");
+    player.disk.change("main.pak.yours-1.pieces", Change::Remove).unwrap();
     pack(1).write_to(&mut player.disk);
     player.get_and_keep(&studio, 0, "main.pak");
 }

@@ -103,7 +103,20 @@ impl<D: Disk> Player<D> {
         let (own, kept_as) = (self.tree().0[path].clone(), format!("{path}.yours-1"));
         let costs = self.get(studio, number);
         assert_eq!(self.tree(), studio.trees[number].clone().with(&kept_as, own));
-        assert_eq!(costs.replaced, [Replaced { path: path.into(), kept_as: Some(kept_as) }]);
+        let told = Replaced { path: path.into(), kept_as: Some(kept_as), pieces: None };
+        assert_eq!(costs.replaced, [told]);
+        costs
+    }
+
+    /// The folder must then have the build, and one file with pieces of `path`.
+    #[track_caller]
+    pub fn get_and_keep_pieces(&mut self, studio: &Studio, number: usize, path: &str) -> Costs {
+        let (costs, pieces) = (self.get(studio, number), format!("{path}.yours-1.pieces"));
+        let mut found = self.tree();
+        assert!(found.0.remove(&pieces).is_some(), "no pieces are kept: {found:?}");
+        assert_eq!(found, studio.trees[number]);
+        let told = Replaced { path: path.into(), kept_as: None, pieces: Some(pieces) };
+        assert_eq!(costs.replaced, [told]);
         costs
     }
 

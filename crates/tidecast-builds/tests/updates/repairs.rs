@@ -130,7 +130,7 @@ fn a_long_file_with_a_sector_that_stays_unreadable_is_made_elsewhere() {
         let mut player = Player::with(&studio, 0);
         player.disk.has_no_holes = has_no_holes;
         player.disk.worn = Some((player.disk.inode("main.pak").unwrap(), 5 * MIB as u64));
-        assert!(player.get_exactly(&studio, wanted).fetched <= ONE_FRAME);
+        assert!(player.get_and_keep_pieces(&studio, wanted, "main.pak").fetched <= ONE_FRAME);
     }
 }
 

@@ -4,12 +4,12 @@ use std::ffi::{CString, c_char, c_void};
 use std::path::PathBuf;
 use std::sync::atomic::Ordering::Relaxed;
 
-use tidecast_builds::{self as builds, Error, Install, InstallControl, Installed};
+use tidecast_builds::{self as builds, Error, Install, InstallControl, Installed, Onto};
 use tidecast_console::Event;
 
 use super::download::Download;
 use super::optional_path;
-use crate::arguments::required;
+use crate::arguments::{self, required};
 use crate::progress::{Progress, Stage};
 use crate::status::{Failure, Status, guard};
 
@@ -41,7 +41,7 @@ pub unsafe extern "C" fn tidecast_download_preload(
 
 /// Calls `visit` for each changed or damaged file that an install has replaced so far, even one that failed.
 /// Tell the player of each, since it may be a save. Both paths start at the top of the folder, and last
-/// until `visit` returns. `kept_as` has the old bytes. It is NULL if a file of over 64 MiB was repaired in place.
+/// until `visit` returns. `kept_as` is the whole old file. It is NULL if `tidecast_download_kept_pieces` has that file.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn tidecast_download_replaced(
     download: Option<&Download>,
@@ -56,7 +56,6 @@ pub unsafe extern "C" fn tidecast_download_replaced(
 ) -> Status {
     guard(|| {
         let (download, visit) = (required(download, "download")?, required(visit, "visit")?);
-        let text = |path| CString::new(path).expect("no path has a zero byte");
         for file in download.install.replaced() {
             let (path, kept_as) = (text(file.path), file.kept_as.map(text));
             let kept_as = kept_as.as_ref().map_or(std::ptr::null(), |path| path.as_ptr());
@@ -65,6 +64,56 @@ pub unsafe extern "C" fn tidecast_download_replaced(
         }
         Ok(())
     })
+}
+
+/// Calls `visit` for each file of over 64 MiB of which an install has kept only the pieces that differed from
+/// the build's. `pieces` is the file that has them, for `tidecast_put_back`. The paths are as in
+/// `tidecast_download_replaced`.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn tidecast_download_kept_pieces(
+    download: Option<&Download>,
+    visit: Option<
+        unsafe extern "C-unwind" fn(
+            context: *mut c_void,
+            path: *const c_char,
+            pieces: *const c_char,
+        ),
+    >,
+    context: *mut c_void,
+) -> Status {
+    guard(|| {
+        let (download, visit) = (required(download, "download")?, required(visit, "visit")?);
+        for file in download.install.replaced() {
+            let Some(pieces) = file.pieces else { continue };
+            let (path, pieces) = (text(file.path), text(pieces));
+            // SAFETY: the header's rules.
+            unsafe { visit(context, path.as_ptr(), pieces.as_ptr()) };
+        }
+        Ok(())
+    })
+}
+
+/// Puts kept `pieces` back into their file in `folder`, and syncs it. It needs no network, and overwrites only
+/// bytes of the installed build. If an update has changed that file, it gives `TIDECAST_STATUS_NEEDS_BUILD`.
+/// With a nonzero `any_version` it writes them at their old offsets even so, which may break the file.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn tidecast_put_back(
+    folder: *const c_char,
+    pieces: *const c_char,
+    any_version: u32,
+) -> Status {
+    guard(|| {
+        // SAFETY: the header's rules.
+        let (folder, pieces) =
+            unsafe { (optional_path(folder), arguments::text(pieces, "pieces")?) };
+        let folder = required(folder, "folder")?;
+        let onto = if any_version == 0 { Onto::SameVersion } else { Onto::AnyVersion };
+        super::reserve::guarding(|| Ok(builds::put_back(folder, pieces, onto)?)).map(drop)
+    })
+}
+
+fn text(path: String) -> CString {
+    CString::new(path).expect("no path has a zero byte")
 }
 
 unsafe fn run(
@@ -115,6 +164,7 @@ impl From<Error> for Failure {
             }
             Error::InTheWay(_) => Status::InTheWay,
             Error::AnotherGame(_) => Status::AnotherGame,
+            Error::NeedsBuild { .. } => Status::NeedsBuild,
             Error::InUse { .. } | Error::Busy => Status::InUse,
             Error::DiskFull { .. } => Status::DiskFull,
             Error::Barred(_) | Error::Changed(_) | Error::UnfitDisk { .. } => Status::Storage,

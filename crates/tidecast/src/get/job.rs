@@ -173,10 +173,18 @@ impl Handle {
     /// A line for each changed or damaged file that an install has replaced.
     pub fn replaced(&self) -> Vec<String> {
         let Self::Install(control) = self else { return Vec::new() };
-        let describe = |Replaced { path, kept_as }| match kept_as {
-            Some(kept_as) => format!("{path:?} was not the build's, so it is kept as {kept_as:?}"),
-            None => {
-                format!("{path:?} was changed or damaged, and is repaired in place, with no copy")
+        let describe = |Replaced { path, kept_as, pieces }| match (kept_as, pieces) {
+            (Some(kept_as), _) => {
+                format!("{path:?} was not the build's, so it is kept as {kept_as:?}")
+            }
+            (None, Some(pieces)) => format!(
+                "{path:?} was changed or damaged. The pieces that differed are kept in {pieces:?}, \
+                 and `tidecast put-back` puts them back"
+            ),
+            (None, None) => {
+                format!(
+                    "{path:?} was changed or damaged, and version 0.6 began to repair it with no copy"
+                )
             }
         };
         control.replaced().into_iter().map(describe).collect()

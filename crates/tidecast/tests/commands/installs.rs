@@ -27,6 +27,26 @@ fn get_names_the_files_that_it_keeps_and_replaces_another_game_only_on_request()
 }
 
 #[test]
+fn a_mod_in_a_long_pack_is_kept_and_put_back() {
+    let (work, _up) = Workdir::with_fleet();
+    publish_small(&work, "kestrel-1", "");
+    let mut pack = b"the studio's".repeat(6 << 20);
+    fs::write(work.path("small/long.pak"), &pack).unwrap();
+    work.run("publish --fleet fleet small --name kestrel-2");
+    work.run("get --fleet fleet kestrel-2 -o game");
+    pack[9 << 20..][..5].copy_from_slice(b"a mod");
+    fs::write(work.path("game/long.pak"), &pack).unwrap();
+    let mut repair = work.start("get --fleet fleet kestrel-2 -o game");
+    repair.succeed();
+    let printed = repair.printed();
+    assert!(printed.contains("kept in \"long.pak.yours-1.pieces\""), "{printed}");
+    work.tool("cmp", &["small/long.pak", "game/long.pak"]);
+    work.refuse("put-back game main.pak", "is no file of kept pieces");
+    work.run("put-back game long.pak.yours-1.pieces");
+    assert!(fs::read(work.path("game/long.pak")).unwrap() == pack);
+}
+
+#[test]
 fn a_patch_that_only_another_fleet_has_is_gone_round() {
     let ((first, _up), (second, _also_up)) = (Workdir::with_fleet(), Workdir::with_fleet());
     publish(&first, 1, "");

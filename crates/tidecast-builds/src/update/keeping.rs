@@ -1,0 +1,274 @@
+//! The one rule by which bytes leave a game: each is a build's, or the disk has it under a name that stays.
+//!
+//! The [guard](super::guard) lets an update harm only what is in the work folder, and a file of the game gets
+//! there only as a [`Departure`]. Until every departure is [confirmed](Departure::confirm), all can be undone.
+//! So the rule reads the files that leave, and no others.
+
+use std::collections::HashSet;
+
+use super::claim::{KEPT_WHOLE_UP_TO, Whose, claim};
+use super::clearing::is_folder;
+use super::guard::is_in_work;
+use super::journal::{Action, Journal};
+use super::pieces::{Difference, PiecesFile, Table};
+use super::record::Record;
+use super::site::{Hashes, Site, UNREADABLE};
+use super::source::{Replaced, Stage};
+use super::survey::{Leaver, Survey};
+use super::work::{TAKEN, slot};
+use crate::disk::{Change, Disk, Stat, remove_all};
+use crate::error::{Error, Result};
+use crate::manifest::{BuildId, PIECE, PieceHash, folded, join, name_of, parent};
+
+/// How much of a name leaves room for the suffix of a file that is set aside.
+const STEM_BYTES: usize = 230;
+
+/// Something that leaves its place, as it was when that was decided.
+pub struct Departure {
+    pub from: String,
+    /// Its place in the work folder, through which even a file that is kept must pass.
+    slot: String,
+    pub to: String,
+    pub found: Stat,
+    /// What it must have once it is in the work folder.
+    hashes: Hashes,
+    kept: Kept,
+}
+
+/// What becomes of the bytes of a departure that no build has.
+enum Kept {
+    /// It has none.
+    Nothing,
+    Whole(Refuge),
+    Pieces(Refuge, Difference),
+}
+
+/// Where a player's bytes can be kept.
+enum Refuge {
+    Free(String),
+    /// A file there has them already.
+    Copy(String),
+}
+
+/// Decides where each file goes that must leave. [`Error::Changed`] means that the survey no longer holds.
+pub fn plan_departures(
+    site: &mut Site,
+    journal: &Journal,
+    survey: &Survey,
+) -> Result<Vec<Departure>> {
+    let slots = site.disk.list(TAKEN)?;
+    let promised = slots.iter().map(|name| folded(&join(TAKEN, name))).collect();
+    let mut names = Names { journal, promised };
+    let plan = |(place, leaver): (&String, &Leaver)| {
+        let changed = || Error::Changed(place.clone());
+        let found = site.disk.stat(place)?.ok_or_else(changed)?;
+        let whose = claim(site, journal, (place, place), &found)?;
+        let mut hashes = match found {
+            Stat::Folder(_) => return Err(changed()),
+            _ if Leaver::new(whose.clone(), &found) != *leaver => return Err(changed()),
+            Stat::File(file) => site.hashes(place, file)?,
+            _ => Hashes::default(),
+        };
+        let kept = match whose {
+            Whose::Build => Kept::Nothing,
+            Whose::Player => Kept::Whole(names.for_whole(site, place, place)?),
+            Whose::Mixed(difference) => {
+                let loses_folder = survey.emptied.iter().any(|folder| folder == parent(place));
+                let beside = if loses_folder { name_of(place) } else { place };
+                let refuge = names.refuge(site, (beside, ".pieces"), |site, path| {
+                    let has_all = !hashes.contains(&UNREADABLE);
+                    Ok(has_all && has_pieces(site, path, (place, &hashes), &difference)?)
+                })?;
+                Kept::Pieces(refuge, difference)
+            }
+        };
+        let slot = names.slot(place);
+        let to = if let Kept::Whole(Refuge::Free(aside)) = &kept { aside } else { &slot }.clone();
+        if let Kept::Whole(Refuge::Copy(copy)) = &kept {
+            // It may go only if it still has the copy's bytes once it has moved.
+            hashes = site.hashes_if_file(copy)?;
+        }
+        Ok(Departure { from: place.clone(), slot, to, found, hashes, kept })
+    };
+    survey.leaving.iter().map(plan).collect()
+}
+
+impl Departure {
+    /// Writes its pieces file in the work folder, if it needs one. The game is still whole meanwhile.
+    pub fn copy_pieces(&self, site: &mut Site, journal: &Journal) -> Result<()> {
+        let (Kept::Pieces(Refuge::Free(_), difference), Stat::File(file)) =
+            (&self.kept, &self.found)
+        else {
+            return Ok(());
+        };
+        self.remove_draft(&mut site.disk)?;
+        site.enter(Stage::Applying, difference.pieces.len() as u64 * PIECE);
+        let build = name_of_build(&mut site.disk, journal, difference.build)?;
+        let table = Table::new(&self.from, build, difference.length, &self.hashes);
+        table.write(site, &difference.pieces, &self.draft())?;
+        // Others may read no more of it than of the file.
+        let _some_disks_have_no_modes =
+            site.disk.change(&self.draft(), Change::SetMode(file.mode & 0o044 | 0o600));
+        Ok(())
+    }
+
+    /// Deletes the pieces file that has not left the work folder. The file itself must be in the game.
+    pub fn remove_draft(&self, disk: &mut dyn Disk) -> Result<()> {
+        match self.kept {
+            Kept::Pieces(..) => remove_all(disk, &self.draft()),
+            Kept::Nothing | Kept::Whole(_) => Ok(()),
+        }
+    }
+
+    pub fn moves(&self) -> impl Iterator<Item = Action> {
+        let outward = match &self.kept {
+            Kept::Whole(Refuge::Free(aside)) => Some((self.slot.clone(), aside.clone())),
+            Kept::Pieces(Refuge::Free(aside), _) => Some((self.draft(), aside.clone())),
+            _ => None,
+        };
+        let inward = (self.from.clone(), self.slot.clone());
+        [inward].into_iter().chain(outward).map(|(from, to)| Action::Move(from, to))
+    }
+
+    /// Fails unless what has come into the work folder is what was claimed, and the disk has what is kept of
+    /// it. Nothing can change it there.
+    pub fn confirm(&self, site: &mut Site) -> Result<()> {
+        let is_same = match (&self.found, site.disk.stat(&self.to)?) {
+            _ if !is_in_work(&self.to) => true,
+            (Stat::File(then), Some(Stat::File(now))) if then.is_shared == now.is_shared => {
+                // A move changes the stamp on every disk that keeps a change time. Elsewhere a tool can hide
+                // its writes, and anywhere a time is too coarse to stake a save on.
+                let is_stamp_enough = then.stamp != now.stamp && now.size > KEPT_WHOLE_UP_TO;
+                let read = if is_stamp_enough { Site::hashes } else { Site::fresh_hashes };
+                read(site, &self.to, now)? == self.hashes
+            }
+            (then, now) => Some(then) == now.as_ref(),
+        };
+        let is_kept = match &self.kept {
+            Kept::Pieces(refuge, difference) => {
+                has_pieces(site, refuge.path(), (&self.from, &self.hashes), difference)?
+            }
+            Kept::Nothing | Kept::Whole(_) => true,
+        };
+        if is_same && is_kept { Ok(()) } else { Err(Error::Changed(self.from.clone())) }
+    }
+
+    /// What the application is told, unless the file was a build's.
+    pub fn replaced(&self) -> Option<Replaced> {
+        let (kept_as, pieces) = match &self.kept {
+            Kept::Nothing => return None,
+            Kept::Whole(refuge) => (Some(refuge.path().into()), None),
+            Kept::Pieces(refuge, _) => (None, Some(refuge.path().into())),
+        };
+        Some(Replaced { path: self.from.clone(), kept_as, pieces })
+    }
+
+    fn draft(&self) -> String {
+        format!("{}.pieces", self.slot)
+    }
+}
+
+/// Deals with a file that can't return, as the player has since used its name or removed its folder.
+pub fn rehouse(site: &mut Site, journal: &Journal, place: &str, slot: &str) -> Result<()> {
+    let Some(found) = site.disk.stat(slot)? else { return Ok(()) };
+    if claim(site, journal, (place, slot), &found)? != Whose::Build {
+        let is_reachable = is_folder(&mut site.disk, parent(place))?;
+        let place = if is_reachable { place } else { name_of(place) };
+        let mut names = Names { journal, promised: HashSet::new() };
+        if let Refuge::Free(aside) = names.for_whole(site, place, slot)? {
+            site.rearrange(slot, Change::MoveTo(&aside))?;
+            site.source.tell(Replaced { path: place.into(), kept_as: Some(aside), pieces: None });
+        }
+    }
+    remove_all(&mut site.disk, slot)
+}
+
+/// Whether the disk has a sound pieces file at `path`, for the file that had this place and these hashes.
+fn has_pieces(
+    site: &mut Site,
+    path: &str,
+    (place, hashes): (&str, &[PieceHash]),
+    difference: &Difference,
+) -> Result<bool> {
+    let Ok(mut kept) = PiecesFile::open(&mut site.disk, path) else { return Ok(false) };
+    if kept.table.path != place || !kept.table.covers(hashes, &difference.pieces) {
+        return Ok(false);
+    }
+    match kept.each_span(|_, _| site.advance(0)) {
+        Err(Error::Disk { .. }) => Ok(false),
+        outcome => outcome.map(|()| true),
+    }
+}
+
+/// What to install to have a build again. That is its hash if no name is known.
+fn name_of_build(disk: &mut dyn Disk, journal: &Journal, build: BuildId) -> Result<String> {
+    let record = Record::decode(&disk.record()?).filter(|it| it.manifest.id() == build);
+    let patch = journal.patches.iter().find(|it| it.to == build).map(|it| it.part.clone());
+    let part = record.and_then(|it| it.title).or(patch);
+    Ok(part.map_or_else(|| build.to_string(), |part| part.owner.as_str().into()))
+}
+
+impl Refuge {
+    fn path(&self) -> &str {
+        let (Self::Free(path) | Self::Copy(path)) = self;
+        path
+    }
+}
+
+/// Gives out names that neither a build nor another departure has.
+struct Names<'j> {
+    journal: &'j Journal,
+    promised: HashSet<PieceHash>,
+}
+
+impl Names<'_> {
+    fn slot(&mut self, place: &str) -> String {
+        let mut free = slot(place);
+        while !self.promised.insert(folded(&free)) {
+            free = slot(&free);
+        }
+        free
+    }
+
+    /// For something that belongs in `place`, and is at `now_at`.
+    fn for_whole(&mut self, site: &mut Site, place: &str, now_at: &str) -> Result<Refuge> {
+        self.refuge(site, (place, ""), |site, path| {
+            Ok(match (site.disk.stat(now_at)?, site.disk.stat(path)?) {
+                (Some(Stat::File(own)), Some(Stat::File(other))) if own.size == other.size => {
+                    let hashes = site.hashes(now_at, own)?;
+                    !hashes.contains(&UNREADABLE) && hashes == site.hashes(path, other)?
+                }
+                (Some(Stat::Link(own)), Some(Stat::Link(other))) => own == other,
+                _ => false,
+            })
+        })
+    }
+
+    /// The first name of the form `PLACE.yours-1ENDING` that is free or `is_copy`.
+    fn refuge(
+        &mut self,
+        site: &mut Site,
+        (place, ending): (&str, &str),
+        mut is_copy: impl FnMut(&mut Site, &str) -> Result<bool>,
+    ) -> Result<Refuge> {
+        let stem = stem_of(place);
+        for aside in (1u64..).map(|number| format!("{stem}.yours-{number}{ending}")) {
+            let is_builds =
+                self.journal.builds().any(|it| site.disk.spelling.entry_at(it, &aside).is_some());
+            if is_builds || self.promised.contains(&folded(&aside)) {
+                continue;
+            } else if site.disk.stat(&aside)?.is_none() {
+                self.promised.insert(folded(&aside));
+                return Ok(Refuge::Free(aside));
+            } else if is_copy(site, &aside)? {
+                return Ok(Refuge::Copy(aside));
+            }
+        }
+        unreachable!("a folder has fewer names than that")
+    }
+}
+
+fn stem_of(place: &str) -> &str {
+    let name_at = place.len() - name_of(place).len();
+    &place[..place.floor_char_boundary(name_at + STEM_BYTES)]
+}
