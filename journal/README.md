@@ -69,6 +69,7 @@ it is. Commit 400fe04 is version 0.1.0. The carousel is whole for the last time 
 | [HTTP gateway](http-gateway.md) | How is a file served in order, when its blocks come in any order? |
 | [C library](c-library.md) | What shape does it have, and why did it crash under Valgrind? |
 | [Console CPU](console-cpu.md) | Where does a console's CPU time go? |
+| [Kept pieces](kept-pieces.md) | How does a mod in a long pack survive, with no second copy of the pack? |
 | [Own files](own-files.md) | Whose progress goes when its disk is full? |
 | [Live connections](live-connections.md) | On which connections must an edge answer, and what happens on the others? |
 

@@ -23,6 +23,12 @@ def body():
         ]:
             spoil(f"disk/{path}", offset, kind)
             code, words = get(name, "disk/game", "--unicast-only")
+            if path.endswith("main.pak"):
+                # What could be read of that piece may have been a mod.
+                kept = Path("disk/game/main.pak.yours-1.pieces")
+                if not kept.exists() or kept.stat().st_size > 2 * MB:
+                    bug(f"with byte {offset} of {path} unreadable, its piece alone was not kept: {words}")
+                kept.unlink()
             if code != 0 or differences("disk/game", build) or len(list(Path("disk/game").iterdir())) != 2:
                 bug(f"with byte {offset} of {path} unreadable: {words}")
         shutil.rmtree("disk/game")

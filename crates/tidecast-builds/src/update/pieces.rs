@@ -108,6 +108,8 @@ impl Table {
     /// Copies these pieces of the file to a new pieces file at `to`.
     pub fn write(mut self, site: &mut Site, pieces: &[usize], to: &str) -> Result<()> {
         let (zeros, mut end) = (Fill::new(0, self.length), MAGIC.len() as u64);
+        // The cache may have other bytes than those that were hashed.
+        let mut read = site.disk.prove(&self.path)?.ok_or(Error::Changed(self.path.clone()))?;
         site.disk.change(to, Change::Write(0, MAGIC))?;
         for &piece in pieces {
             let (range, hash) = (range_of(piece, self.length), self.hashes()[piece]);
@@ -117,7 +119,7 @@ impl Table {
                 self.spans.push(Span { offset: range.start, length, hash: None });
                 continue;
             }
-            for (offset, bytes) in salvage(&mut site.disk, &self.path, range) {
+            for (offset, bytes) in salvage(&mut read, range) {
                 site.disk.change(to, Change::Write(end, &bytes))?;
                 end += bytes.len() as u64;
                 let (length, hash) = (bytes.len() as u32, Some(hash_piece(&bytes)));
@@ -173,17 +175,17 @@ impl Span {
 }
 
 /// All that can be read of a range, with its offsets. Halving it meets a bad sector only a few times.
-fn salvage(disk: &mut dyn Disk, path: &str, range: Range<u64>) -> Vec<(u64, Vec<u8>)> {
+fn salvage(read: &mut Proven, range: Range<u64>) -> Vec<(u64, Vec<u8>)> {
     let length = range.end - range.start;
     let mut bytes = vec![0; length as usize];
-    if disk.read(path, range.start, &mut bytes).is_ok() {
+    if read(range.start, &mut bytes) {
         return vec![(range.start, bytes)];
     } else if length <= DISK_BLOCK {
         return Vec::new();
     }
     let middle = range.start + (length / 2).next_multiple_of(DISK_BLOCK);
     let halves = [range.start..middle, middle..range.end];
-    halves.into_iter().flat_map(|half| salvage(disk, path, half)).collect()
+    halves.into_iter().flat_map(|half| salvage(read, half)).collect()
 }
 
 /// A pieces file that has been synced, and is read from the disk itself.
