@@ -11,5 +11,6 @@ pub mod users;
 
 pub use folder::Folder;
 pub use operations::{
-    Change, Disk, FileStat, GoOn, Proven, Room, Stat, Traces, User, Walk, read_stream, remove_all,
+    Change, Disk, FileStat, GoOn, Proven, Room, Stat, Traces, User, Walk, is_folder, read_stream,
+    remove_all,
 };

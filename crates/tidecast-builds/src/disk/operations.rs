@@ -175,6 +175,12 @@ impl<'a> Walk<'a> {
     }
 }
 
+/// Whether `path` leads to a folder through no link.
+pub fn is_folder(disk: &mut dyn Disk, path: &str) -> Result<bool> {
+    Ok(path.is_empty()
+        || is_folder(disk, parent(path))? && matches!(disk.stat(path)?, Some(Stat::Folder(_))))
+}
+
 /// Deletes whatever is at `path`. It is only for an update's own files.
 pub fn remove_all(disk: &mut dyn Disk, path: &str) -> Result<()> {
     match disk.stat(path)? {

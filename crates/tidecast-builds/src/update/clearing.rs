@@ -11,7 +11,7 @@ use super::keeping::{Departure, plan_departures, rehouse};
 use super::site::Site;
 use super::survey::{Standing, Survey};
 use super::work::{TAKEN, Work, make_folder, slot};
-use crate::disk::{Change, Disk, Stat};
+use crate::disk::{Change, Disk, Stat, is_folder};
 use crate::error::{Error, Result};
 use crate::manifest::{Manifest, join, parent};
 
@@ -209,11 +209,6 @@ fn remove_trial(disk: &mut dyn Disk, path: &str) -> Result<()> {
         Some(Stat::File(file)) if file.size == 0 => disk.change(path, Change::Replace(&slot(path))),
         _ => Ok(()),
     }
-}
-
-pub fn is_folder(disk: &mut dyn Disk, path: &str) -> Result<bool> {
-    Ok(path.is_empty()
-        || is_folder(disk, parent(path))? && matches!(disk.stat(path)?, Some(Stat::Folder(_))))
 }
 
 fn is_free(disk: &mut dyn Disk, path: &str) -> Result<bool> {

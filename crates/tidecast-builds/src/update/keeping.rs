@@ -7,7 +7,6 @@
 use std::collections::HashSet;
 
 use super::claim::{KEPT_WHOLE_UP_TO, Whose, claim};
-use super::clearing::is_folder;
 use super::guard::is_in_work;
 use super::journal::{Action, Journal};
 use super::pieces::{Difference, PiecesFile, Table};
@@ -16,7 +15,7 @@ use super::site::{Hashes, Site, UNREADABLE};
 use super::source::{Replaced, Stage};
 use super::survey::{Leaver, Survey};
 use super::work::{TAKEN, slot};
-use crate::disk::{Change, Disk, Stat, remove_all};
+use crate::disk::{Change, Disk, Stat, is_folder, remove_all};
 use crate::error::{Error, Result};
 use crate::manifest::{BuildId, PIECE, PieceHash, folded, join, name_of, parent};
 
