@@ -314,6 +314,10 @@ impl Scenario {
     pub(crate) fn network_map(&self, factor: f64) -> NetworkMap {
         let simplest = NetworkMap::simplest(&self.provider).expect("the rates are valid");
         let mut description = simplest.description().clone();
+        // A tree's links keep their indexes, so the simplest map's guess at an access link must go.
+        if self.links.len() > 1 {
+            description.links.truncate(1);
+        }
         description.links[0].rate_bps = (description.links[0].rate_bps as f64 * factor) as u64;
         description.links[0].lower_effort = self.links.first().is_some_and(|it| it.lower_effort);
         description.links.extend(self.links.iter().enumerate().skip(1).map(|(index, link)| {
@@ -399,5 +403,23 @@ const fn provider(slowest_mbit: u64, fastest_mbit: u64, backbone_mbit: u64) -> P
         fastest_line_bps: fastest_mbit * 1_000_000,
         backbone_bps: backbone_mbit * 1_000_000,
         narrowest_link_bps: backbone_mbit * 1_000_000,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_map_of_a_tree_has_its_links_with_their_own_parents() {
+        let tree = [(None, 400), (Some(0), 300), (Some(1), 12), (Some(1), 13)];
+        let links = tree.map(|(parent, mbit)| tidecast_fabric::Link::new(parent, mbit * 1_000_000));
+        let mut scenario = Scenario { links: links.into(), ..Scenario::steady(1, 0) };
+        (scenario.provider.backbone_bps, scenario.provider.narrowest_link_bps) =
+            (400_000_000, 12_000_000);
+        let map = scenario.network_map(1.0);
+        let links = map.description().links.iter();
+        let mapped = Vec::from_iter(links.map(|it| (it.parent, it.rate_bps / 1_000_000)));
+        assert_eq!(mapped, [(None, 400), (Some(0), 300), (Some(1), 12), (Some(1), 13)]);
     }
 }
