@@ -16,16 +16,20 @@ use tidecast_wire::ids::BlockIndex;
 use tidecast_wire::layout::IP_UDP_OVERHEAD;
 use tidecast_wire::proof::ProvenBlock;
 use tidecast_wire::refusal::Refusal;
+use tidecast_wire::time::Time;
 
 use crate::application::Application;
 use crate::disk::ConsoleDisk;
 use crate::meddler::{MEDDLING, Meddler};
-use crate::network::{Arrival, console_address, console_at, v4};
+use crate::network::{Arrival, console_address, console_at, facing, in_ipv6, v4};
 use crate::streams::Streams;
 use crate::tls;
 use crate::traffic::second_of;
 use crate::world::{START, Surroundings};
 use crate::{Breach, Cause, Firewall, Intake, Sabotage, Scenario, Trouble};
+
+/// How long a console's resolver gives its first address family before it adds the other.
+const HEAD_START: Duration = Duration::from_millis(1500);
 
 pub(crate) struct Console {
     index: usize,
@@ -35,6 +39,10 @@ pub(crate) struct Console {
     pub missed_a_key: bool,
     pub application: Application,
     pub intake: Vec<Intake>,
+    /// The bytes of all the rows and fetched blocks that it has needed.
+    pub needed_bytes: u64,
+    /// How often its groups have changed.
+    pub group_changes: u64,
     /// How long after it arrived it got its last row or fetched block.
     pub received: Duration,
     /// What its drive had served when it finished.
@@ -46,6 +54,8 @@ pub(crate) struct Console {
     pub spoiled_decodes: usize,
     process: Option<Box<Client>>,
     meddler: Option<Box<Meddler>>,
+    /// When it learns the edges' IPv4 addresses, if it has dialled by IPv6 and had no answer.
+    ipv4_due: Option<Time>,
     /// How often its port has changed.
     ports: u16,
     pub streams: Streams,
@@ -115,6 +125,9 @@ impl Console {
             missed_a_key: false,
             application: Application::default(),
             intake: Vec::new(),
+            needed_bytes: 0,
+            group_changes: 0,
+            ipv4_due: None,
             process: None,
             meddler: meddling.map(|meddling| Meddler::new(meddling, &mut rng).into()),
             ports: 0,
@@ -142,6 +155,22 @@ impl Console {
         is_running && self.meddler.is_none() && !(frozen || paused || cut_off)
     }
 
+    /// The most that its application and its drive let it take now, in bits a second.
+    pub fn cap_bps(&self) -> f64 {
+        match self.restraint() {
+            (_, true) => 0.0,
+            (cap_bps, false) => cap_bps.map_or(f64::MAX, |bps| bps as f64),
+        }
+    }
+
+    /// Its cap, and whether it is paused.
+    fn restraint(&self) -> (Option<u64>, bool) {
+        let (disk_bps, awaits_disk) =
+            self.disk.as_ref().map(ConsoleDisk::restraint).unwrap_or_default();
+        let cap_bps = self.restraints.cap_bps.into_iter().chain(disk_bps).min();
+        (cap_bps, self.restraints.paused || self.awaits_hashes || awaits_disk)
+    }
+
     pub fn change_address(&mut self) {
         self.ports += 1;
         self.streams.forget();
@@ -160,8 +189,9 @@ impl Console {
                 self.disk.iter_mut().for_each(ConsoleDisk::close);
                 self.streams.close();
                 around.network.homes.of(index).leave(now, index, |_| true);
+                self.group_changes += 1;
             }
-            return around.network.at_consoles[index].clear();
+            return around.network.at_consoles.mailboxes[index].clear();
         }
         if self.restraints.frozen {
             return;
@@ -169,16 +199,17 @@ impl Console {
         let _span = tracing::debug_span!("download", console = index).entered();
         let mut client = self.process.take().unwrap_or_else(|| self.start(around));
         let address = console_address(index, self.ports);
-        let (disk_bps, awaits_disk) =
-            self.disk.as_ref().map(ConsoleDisk::restraint).unwrap_or_default();
-        let cap_bps = self.restraints.cap_bps.into_iter().chain(disk_bps).min();
-        client.restrain(cap_bps, self.restraints.paused || self.awaits_hashes || awaits_disk);
+        let (cap_bps, is_paused) = self.restraint();
+        client.restrain(cap_bps, is_paused);
+        if self.ipv4_due.take_if(|due| now >= *due).is_some() {
+            client.learn_edges(now, (0..around.scenario.edges).map(edge_address).collect());
+        }
         let waiting = Turn::Waiting { borrowed_bps: customer.rate_bps / 2 };
         client.set_turn(if self.restraints.lacks_line { waiting } else { Turn::default() });
         let state = (&self.restraints, self.disk.as_ref());
         let mut woken = self.application.step(index, &mut client, state, around);
         woken |= self.streams.step(&mut client, self.restraints.cut_off, around);
-        while let Some((arrived, arrival)) = around.network.at_consoles[index].take(now) {
+        while let Some((arrived, arrival)) = around.network.at_consoles.mailboxes[index].take(now) {
             woken = true;
             match arrival {
                 Arrival::Channel(_, packet) if !self.restraints.passes(&packet, Way::Channel) => {}
@@ -193,7 +224,8 @@ impl Console {
                     client.handle_multicast(arrived, &mut self.buffer)
                 }
                 Arrival::Unicast(from, to, datagram)
-                    if to == address && self.restraints.passes(&datagram, Way::Down) =>
+                    if to == facing(address, from)
+                        && self.restraints.passes(&datagram, Way::Down) =>
                 {
                     let (index, bytes) = (self.index, datagram.len());
                     let what = format_args!("console {index} gets {bytes} from {from}");
@@ -249,8 +281,11 @@ impl Console {
 
     fn start(&mut self, around: &mut Surroundings<'_>) -> Box<Client> {
         self.ports += 1;
+        let has_ipv6 = around.scenario.customers[self.index].ipv6_bps.is_some();
+        self.ipv4_due = has_ipv6.then(|| around.now + HEAD_START);
+        let edges = (0..around.scenario.edges).map(edge_address);
         let config = Config {
-            edges: (0..around.scenario.edges).map(edge_address).collect(),
+            edges: edges.map(|edge| if has_ipv6 { in_ipv6(edge) } else { edge }).collect(),
             tls: tls::console(),
             server_name: FLEET_SERVER_NAME.to_owned(),
             token: self.application.start(self.index, around),
@@ -278,7 +313,13 @@ impl Console {
         let misunderstood = |why| {
             if is_honest { Err(Breach::Misunderstood { console: index, why }) } else { Ok(()) }
         };
+        self.group_changes += u64::from(matches!(output, Output::Join(..) | Output::Leave(_)));
+        if matches!(output, Output::Event(Event::Progress(_) | Event::Refused { .. })) {
+            self.ipv4_due = None;
+        }
         match output {
+            // No tunnel carries multicast.
+            Output::Join(group, _) if group.is_ipv6() => {}
             Output::Join(group, sources) => {
                 line.join(now, index, v4(group.ip()), sources.into_iter().map(v4).collect());
             }
@@ -399,6 +440,7 @@ impl Console {
     /// Counts bytes that came down the line and were needed.
     fn count(&mut self, bytes: usize, around: &mut Surroundings<'_>) {
         around.network.traffic.deliver(around.now, bytes);
+        self.needed_bytes += bytes as u64;
         second_of(&mut self.intake, around.now).needed_bytes += bytes as u64;
         self.received = around.now - (START + around.scenario.customers[self.index].arrives);
     }
@@ -414,7 +456,7 @@ impl Console {
                 match &mut self.meddler {
                     Some(meddler) => meddler.hear_console(around.now, to, datagram),
                     None if !self.restraints.passes(datagram, Way::Up) => {}
-                    None => around.network.send_up(around.now, from, to, datagram),
+                    None => around.network.send_up(around.now, facing(from, to), to, datagram),
                 }
             }
         }

@@ -178,8 +178,10 @@ impl Edge {
             shared.set_crowd(0);
         }
         let disk = std::mem::replace(&mut self.disk, Disk::Kept);
-        let (me, source) = (EdgeId(index as u16), edge_address(index).ip());
-        let (channel_sender, transmitter) = ChannelSender::new(me, &[source], shared.clone());
+        let addresses = [Some(edge_address(index)), scenario.ipv6_address_of(index)];
+        let sources = Vec::from_iter(addresses.iter().flatten().map(SocketAddr::ip));
+        let (channel_sender, transmitter) =
+            ChannelSender::new(EdgeId(index as u16), &sources, shared.clone());
         Process {
             replica: log.replica(index, disk),
             servers: Servers::new(index, &shared, stats, &mut self.rng),

@@ -32,6 +32,10 @@ pub enum Trouble {
     Link(usize, Change),
     /// A console's gateway forgets its groups.
     ExpireGroups(usize),
+    /// No join or leave of a console's home acts.
+    IgnoreMembership(usize),
+    /// Two routers forward the channels, so a console's line carries each packet twice.
+    DoubleMulticast(usize),
     /// The other download in a console's home stops.
     StopRival(usize),
     /// A console's application pauses the download.

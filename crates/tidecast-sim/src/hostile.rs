@@ -89,7 +89,9 @@ impl Hostile {
 
     pub fn step(&mut self, around: &mut Surroundings<'_>) {
         let now = around.now;
-        while let Some((arrived, arrival)) = around.network.at_consoles[self.index].take(now) {
+        while let Some((arrived, arrival)) =
+            around.network.at_consoles.mailboxes[self.index].take(now)
+        {
             if let Arrival::Unicast(from, _, datagram) = arrival
                 && let Some((connection, heard)) = &mut self.connection
                 && let quic::Arrival::ForConnection(_, event) =

@@ -83,6 +83,7 @@ impl Log {
         let titles = if publishing.is_empty() { titles } else { &[] };
         let edge = |index| Peer {
             console_address: edge_address(index),
+            ipv6_address: scenario.ipv6_address_of(index),
             ..tidecast_fleet_sim::edge(index).peer
         };
         let genesis = Genesis {

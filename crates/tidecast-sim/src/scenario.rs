@@ -1,17 +1,18 @@
 //! Draws a fleet, an object, a crowd and its troubles from a seed.
 
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
-use tidecast_fabric::{Change, LineKind, ScaledDrive};
+use tidecast_fabric::{Change, LineKind, ScaledDrive, edge_address};
 use tidecast_sender::Limits;
 use tidecast_wire::catalogue::Provider;
 use tidecast_wire::ids::Name;
 use tidecast_wire::network_map::{Link, LinkIndex, NetworkMap};
 
-use crate::network::console_address;
+use crate::network::{console_address, in_ipv6};
 use crate::object::title_name;
 use crate::{Disk, Fault, Firewall, LostTail, Meddling, Sabotage, Trouble, Vice};
 
@@ -125,6 +126,8 @@ pub struct Customer {
     pub drive: Option<ScaledDrive>,
     /// Whether it tries channels at all.
     pub multicast: bool,
+    /// If it has IPv6, the rate of the tunnel that brings it. That has no multicast, and is dialled first.
+    pub ipv6_bps: Option<u64>,
     /// The title that it asks for. They are numbered from 0.
     pub title: usize,
     /// How often its socket hands multicast over, unless the seed is to decide.
@@ -297,6 +300,12 @@ impl Scenario {
         self.planned_for.unwrap_or(self.provider)
     }
 
+    /// Edges have IPv6 if some home does.
+    pub(crate) fn ipv6_address_of(&self, edge: usize) -> Option<SocketAddr> {
+        let has_ipv6 = self.customers.iter().any(|customer| customer.ipv6_bps.is_some());
+        has_ipv6.then(|| in_ipv6(edge_address(edge)))
+    }
+
     pub(crate) fn is_checked(&self) -> bool {
         self.mode == Mode::Checked
     }
@@ -320,13 +329,17 @@ impl Scenario {
         }
         description.links[0].rate_bps = (description.links[0].rate_bps as f64 * factor) as u64;
         description.links[0].lower_effort = self.links.first().is_some_and(|it| it.lower_effort);
+        let addresses = |console: usize| {
+            let address = console_address(console, 0);
+            [address].into_iter().chain(self.customers[console].ipv6_bps.map(|_| in_ipv6(address)))
+        };
         description.links.extend(self.links.iter().enumerate().skip(1).map(|(index, link)| {
             let below = (0..self.customers.len()).filter(|it| self.customers[*it].link == index);
             Link {
                 name: format!("link-{index}").parse().expect("it is a name"),
                 parent: link.parent.map(|parent| parent as LinkIndex),
                 rate_bps: link.rate_bps,
-                prefixes: below.map(|console| console_address(console, 0).ip().into()).collect(),
+                prefixes: below.flat_map(addresses).map(|address| address.ip().into()).collect(),
                 multicast: true,
                 lower_effort: link.lower_effort,
             }
@@ -363,8 +376,18 @@ impl Scenario {
 impl Customer {
     /// One that is alone in its home, and asks for the first title.
     pub(crate) fn new(arrives: Duration, rate_bps: u64, line: LineKind) -> Self {
-        let (link, housemate, drive, title, handover) = Default::default();
-        Self { arrives, rate_bps, line, link, housemate, drive, multicast: true, title, handover }
+        Self {
+            arrives,
+            rate_bps,
+            line,
+            link: 0,
+            housemate: None,
+            drive: None,
+            multicast: true,
+            ipv6_bps: None,
+            title: 0,
+            handover: None,
+        }
     }
 
     fn draw(rng: &mut SmallRng, provider: &Provider, spread: Duration) -> Self {

@@ -12,7 +12,7 @@ use tidecast_receiver::{Client, StreamCommand, StreamId};
 use tidecast_wire::https::{put_datagram, take_datagram};
 use tidecast_wire::time::Time;
 
-use crate::network::v4;
+use crate::network::{facing, v4};
 use crate::world::Surroundings;
 
 const ROUND_TRIP: Duration = Duration::from_millis(60);
@@ -123,7 +123,8 @@ impl Streams {
             }
             StreamCommand::Send(id, bytes) => {
                 let stream = self.open.get_mut(&id).expect("a client sends on open streams");
-                let (from, mut bytes) = (SocketAddr::new(home.ip(), stream.port), &bytes[..]);
+                let from = facing(SocketAddr::new(home.ip(), stream.port), stream.edge);
+                let mut bytes = &bytes[..];
                 if stream.stage == Stage::Connected {
                     self.handshakes += 1;
                     stream.stage = Stage::Upgrading(around.now + 2 * ROUND_TRIP);

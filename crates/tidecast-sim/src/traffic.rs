@@ -86,6 +86,11 @@ impl Cause {
     }
 }
 
+/// Whether a datagram carries blocks, as far as its outside shows.
+pub(crate) fn is_bulk(packet: &[u8]) -> bool {
+    Cause::of_unicast(packet) == Cause::Data
+}
+
 impl Count {
     fn add(&mut self, packet: &[u8]) {
         self.packets += 1;

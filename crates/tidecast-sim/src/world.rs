@@ -16,6 +16,7 @@ use crate::console::{Console, Fate};
 use crate::edge::Edge;
 use crate::forger::Forger;
 use crate::hostile::Hostile;
+use crate::ledger::{Bookkeeper, Ledger};
 use crate::log::Log;
 use crate::network::Network;
 use crate::object::Object;
@@ -67,6 +68,8 @@ pub struct Outcome {
     pub traffic: Vec<Second>,
     /// What each console took in, in each second.
     pub intake: Vec<Vec<Intake>>,
+    /// Where each console's time went. Only a run in [`Mode::Measured`] has any.
+    pub ledgers: Vec<Ledger>,
     /// The bytes of blocks that each console was sent.
     pub blocks_sent: Vec<u64>,
     /// How many TLS handshakes consoles began, for tunnels.
@@ -100,6 +103,7 @@ struct World<'a> {
     relay: Option<Relay>,
     consoles: Vec<Console>,
     hostile: Vec<Hostile>,
+    bookkeeper: Option<Bookkeeper>,
     /// When faults have yet to begin or heal, the soonest last.
     agenda: Vec<(Duration, usize)>,
     /// The faults in force.
@@ -136,6 +140,7 @@ pub fn run(scenario: &Scenario, trace: bool) -> Result<Outcome, Breach> {
         world.tick()?;
     }
 
+    let ledgers = world.bookkeeper.take().map(|it| it.close(&world.consoles, &mut world.around));
     let lines = world.around.network.homes.counters();
     world.hostile.clear();
     let deadline = world.around.now + TO_FORGET;
@@ -179,6 +184,7 @@ pub fn run(scenario: &Scenario, trace: bool) -> Result<Outcome, Breach> {
             .collect(),
         traffic: world.around.network.traffic.0,
         intake: world.consoles.iter().map(|console| console.intake.clone()).collect(),
+        ledgers: ledgers.unwrap_or_default(),
         blocks_sent: world.around.checks.blocks_sent.clone(),
         tunnel_handshakes: world.consoles.iter().map(|console| console.streams.handshakes).sum(),
         wants: world
@@ -218,6 +224,7 @@ impl<'a> World<'a> {
             relay: scenario.relay_bps.map(|_| Relay::new(scenario)),
             consoles: (0..honest).map(|index| Console::new(scenario, index)).collect(),
             hostile: vices.map(|(index, vice)| Hostile::new(scenario, index, *vice)).collect(),
+            bookkeeper: (!scenario.is_checked()).then(|| Bookkeeper::new(scenario, &titles)),
             agenda,
             active: BTreeSet::new(),
             senders: BTreeMap::new(),
@@ -243,6 +250,7 @@ impl<'a> World<'a> {
         around.network.carry(now);
         in_turn(&mut self.consoles, now).for_each(|console| console.step(around));
         self.hostile.iter_mut().for_each(|hostile| hostile.step(around));
+        self.bookkeeper.iter_mut().for_each(|it| it.step(&self.consoles, around));
 
         let reachable = |(index, edge): (usize, &Edge)| {
             edge.is_running() && !around.network.stranded.contains(&index)

@@ -177,3 +177,19 @@ fn a_throttled_port_takes_its_rate_until_that_is_undone() {
     [0, 1].into_iter().for_each(|id| assert!(port.changes.remove(ChangeId(id))));
     assert_eq!(taken(&mut port, 20 * SECOND), 10_000);
 }
+
+#[test]
+fn an_unheard_home_keeps_what_it_left_and_gets_nothing_new_until_it_is_heard_again() {
+    let [source, old, new] = [[198, 18, 0, 1], [232, 0, 0, 1], [232, 0, 0, 2]].map(Ipv4Addr::from);
+    let mut home = home(LineKind::default());
+    home.join(Time(ms(0)), 0, old, vec![source]);
+    home.advance(Time(ms(100)));
+    home.set_unheard(Time(ms(100)), true);
+    home.leave(Time(ms(200)), 0, |_| true);
+    home.join(Time(ms(200)), 0, new, vec![source]);
+    home.advance(Time(ms(9000)));
+    assert_eq!(Vec::from_iter(home.flows()), [(source, old)]);
+    home.set_unheard(Time(ms(9000)), false);
+    home.advance(Time(ms(9100)));
+    assert_eq!(Vec::from_iter(home.flows()), [(source, new)]);
+}

@@ -29,6 +29,7 @@ pub struct Household<T = ()> {
     joins: Vec<Join>,
     serial: u32,
     started: bool,
+    is_unheard: bool,
     /// When joins and leaves take effect.
     due: Vec<Nanos>,
     flows: Vec<Carried>,
@@ -55,6 +56,7 @@ impl<T> Household<T> {
             changes: Changes::default(),
             gateway: Gateway::new(seed, 0),
             started: false,
+            is_unheard: false,
             wishes: Vec::new(),
             joins: Vec::new(),
             serial: 0,
@@ -94,6 +96,23 @@ impl<T> Household<T> {
         self.wishes
             .iter()
             .any(|wish| (wish.0, wish.1) == (console, group) && wish.2.contains(&source))
+    }
+
+    /// The groups that a console has joined.
+    pub fn groups(&self, console: usize) -> impl Iterator<Item = Ipv4Addr> {
+        self.wishes.iter().filter(move |wish| wish.0 == console).map(|wish| wish.1)
+    }
+
+    /// While a home is unheard, no join or leave acts. That is what follows a query by IGMPv2, since a
+    /// source-specific router ignores the answers (RFC 4604, section 2.2.1).
+    pub fn set_unheard(&mut self, now: Time, is_unheard: bool) {
+        self.is_unheard = is_unheard;
+        self.report(now);
+    }
+
+    /// Whether it is unheard now.
+    pub fn is_unheard(&self) -> bool {
+        self.is_unheard
     }
 
     /// The source and group of each flow that comes down the line, in order.
@@ -184,7 +203,9 @@ impl<T> Household<T> {
             }
             is_wanted
         });
-        self.gateway.report(&self.kind, self.joins.clone(), now, |at| self.due.push(at));
+        if !self.is_unheard {
+            self.gateway.report(&self.kind, self.joins.clone(), now, |at| self.due.push(at));
+        }
         self.flows = self.gateway.flows();
     }
 }

@@ -135,6 +135,10 @@ impl SharedLink {
         self.counters.multicast.total() + self.counters.unicast.total()
     }
 
+    pub fn neighbour_bytes(&self) -> u64 {
+        self.neighbourhood.as_ref().map_or(0, |it| it.received().0)
+    }
+
     pub fn counters(&self) -> LinkCounters {
         let (neighbour_bytes, neighbour_time) =
             self.neighbourhood.as_ref().map(|it| it.received()).unwrap_or_default();

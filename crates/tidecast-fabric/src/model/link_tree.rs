@@ -138,6 +138,10 @@ impl LinkTree {
         self.links[link].bytes_down()
     }
 
+    pub fn neighbour_bytes(&self, link: usize) -> u64 {
+        self.links[link].neighbour_bytes()
+    }
+
     pub fn counters(&self) -> Vec<LinkCounters> {
         self.links.iter().map(SharedLink::counters).collect()
     }

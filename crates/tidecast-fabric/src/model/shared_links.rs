@@ -57,6 +57,11 @@ impl SharedLinks {
         }
     }
 
+    /// The bytes that have reached a link's neighbours.
+    pub fn neighbour_bytes(&self, link: usize) -> u64 {
+        self.0.neighbour_bytes(link)
+    }
+
     /// What each link has carried.
     pub fn counters(&self) -> Vec<LinkCounters> {
         self.0.counters()

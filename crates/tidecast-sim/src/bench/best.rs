@@ -5,14 +5,14 @@
 //! byte once and reads it back once. With one title on a link, no scheme that leaves others their share does better.
 //! With several, this is the best schedule that a few rounds of weighting the slowest consoles find.
 
-use std::collections::{BTreeMap, BTreeSet};
-
-use tidecast_fabric::Change;
+use std::collections::BTreeMap;
 
 use super::statistics::percentile;
-use crate::{Customer, Scenario, Trouble};
+use crate::conditions::{Conditions, stream_of};
+use crate::{Customer, Scenario};
 
 const HEADERS: f64 = 1.06;
+const TCP_HEADERS: f64 = 1.04;
 const ROUNDS: usize = 6;
 
 /// For each console, the seconds that its own line needs for the bare bytes.
@@ -38,6 +38,32 @@ pub(super) fn stretches(scenario: &Scenario, owed_bps: &[f64]) -> Vec<f64> {
         stretches
     };
     (0..ROUNDS).map(round).min_by(|one, other| p99(one).total_cmp(&p99(other))).unwrap_or_default()
+}
+
+/// Each console's stretch with the rival to multicast: a perfect cache just above its access link, and TCP that
+/// starts at once and shares that link evenly.
+pub(super) fn with_caches(scenario: &Scenario, owed_bps: &[f64]) -> Vec<f64> {
+    let mut scenario = scenario.clone();
+    scenario.customers.iter_mut().for_each(|customer| customer.multicast = false);
+    let rates = |now: &Conditions, is_on: &[bool]| {
+        let mut rates = now.shares(&scenario, |console| is_on[console]);
+        for (link, (rate_bps, delivered)) in now.links.iter().enumerate() {
+            let is_below = |it: &usize| scenario.customers[*it].link == link && rates[*it] > 0.0;
+            let below = Vec::from_iter((0..rates.len()).filter(is_below));
+            let room = (rate_bps - owed_bps.get(link).unwrap_or(&0.0)).max(0.0);
+            let level = water_level(below.iter().map(|it| (rates[*it], 1.0)).collect(), room);
+            for console in below {
+                let delivered = delivered * now.homes[console].delivered;
+                rates[console] = rates[console].min(level) * delivered / TCP_HEADERS;
+            }
+        }
+        rates
+    };
+    let (times, ideal) = (times(&scenario, rates), line_times(&scenario));
+    let stretch = |(console, customer): (usize, &Customer)| {
+        times[console].max(drive_time(&scenario, customer)) / ideal[console]
+    };
+    scenario.customers.iter().enumerate().map(stretch).collect()
 }
 
 fn drive_time(scenario: &Scenario, customer: &Customer) -> f64 {
@@ -87,23 +113,8 @@ fn rates(
 ) -> Vec<f64> {
     let customers = &scenario.customers;
     let running = || (0..customers.len()).filter(|it| is_on[*it] && now.homes[*it].runs);
-    // Consoles with the same key share their packets.
-    let key = |console: usize| match &customers[console] {
-        Customer { multicast: true, line, title, .. } if line.multicast => (*title, None),
-        customer => (customer.title, Some(console)),
-    };
-    let mut homes = BTreeMap::<_, BTreeSet<_>>::new();
-    let home_of = |console: usize| customers[console].housemate.unwrap_or(console);
-    running()
-        .for_each(|console| _ = homes.entry(home_of(console)).or_default().insert(key(console)));
-    let mut rates = vec![0.0; customers.len()];
-    for console in running() {
-        let (home, line) = (&now.homes[console], &customers[console].line);
-        let streams = line.video_bps.unwrap_or(0) + line.game_bps.unwrap_or(0);
-        let downloads = homes[&home_of(console)].len() + usize::from(home.has_rival);
-        rates[console] =
-            (home.line_bps - streams as f64).max(home.line_bps / 2.0) / downloads as f64;
-    }
+    let key = |console: usize| stream_of(scenario, console);
+    let mut rates = now.shares(scenario, |console| is_on[console]);
     // A link comes after its parent, so this goes from the homes up.
     for (link, (rate_bps, _)) in now.links.iter().enumerate().rev() {
         let below = Vec::from_iter(
@@ -139,79 +150,14 @@ fn water_level(mut claims: Vec<(f64, f64)>, mut room: f64) -> f64 {
     f64::INFINITY
 }
 
-/// What the faults in force leave of each home, and of each link's rate and packets.
-struct Conditions {
-    homes: Vec<Home>,
-    links: Vec<(f64, f64)>,
-}
-
-#[derive(Clone, Copy)]
-struct Home {
-    line_bps: f64,
-    delivered: f64,
-    runs: bool,
-    has_rival: bool,
-}
-
-impl Conditions {
-    fn at(scenario: &Scenario, now: f64) -> Self {
-        let customers = &scenario.customers;
-        let line_bps = |customer: &Customer, factor: f64| {
-            let air_bps = customer.line.wifi.map_or(f64::MAX, |wifi| wifi.mean_rate_bps());
-            air_bps.min(customer.rate_bps as f64 * factor)
-        };
-        let mut homes = Vec::from_iter(customers.iter().map(|customer| Home {
-            line_bps: line_bps(customer, 1.0),
-            delivered: 1.0 - customer.line.loss,
-            runs: true,
-            has_rival: customer.line.rival.is_some(),
-        }));
-        let mut usual =
-            Vec::from_iter(scenario.links.iter().map(|it| (it.rate_bps as f64, 1.0 - it.loss)));
-        usual.resize(usual.len().max(1), (scenario.provider.backbone_bps as f64, 1.0));
-        let mut links = usual.clone();
-        let in_force = |it: &&crate::Fault| {
-            (it.at.as_secs_f64()..(it.at + it.lasts).as_secs_f64()).contains(&now)
-        };
-        let mut faults = Vec::from_iter(scenario.faults.iter().filter(in_force));
-        faults.sort_by_key(|fault| fault.at);
-        for fault in faults {
-            match (fault.trouble.of_link(), &fault.trouble) {
-                (Some((link, Change::Rate { factor })), _) => {
-                    links[link].0 = usual[link].0 * factor
-                }
-                (Some((link, Change::Loss { loss, .. })), _) => links[link].1 = 1.0 - loss,
-                (Some((link, Change::Cut)), _) => links[link] = (0.0, 0.0),
-                (_, &Trouble::Line(it, Change::Rate { factor })) => {
-                    homes[it].line_bps = line_bps(&customers[it], factor)
-                }
-                (_, &Trouble::Line(it, Change::Loss { loss, .. })) => {
-                    homes[it].delivered = 1.0 - loss
-                }
-                (_, &Trouble::StopRival(it)) => homes[it].has_rival = false,
-                (_, &(Trouble::Line(it, Change::Cut) | Trouble::PauseDownload(it)))
-                | (_, &(Trouble::FreezeConsole(it) | Trouble::KillConsole(it))) => {
-                    homes[it].runs = false
-                }
-                _ => {}
-            }
-        }
-        for (console, customer) in customers.iter().enumerate() {
-            homes[console] =
-                Home { runs: homes[console].runs, ..homes[customer.housemate.unwrap_or(console)] };
-        }
-        Self { homes, links }
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use std::time::Duration;
 
-    use tidecast_fabric::{DriveKind, Rival, ScaledDrive};
+    use tidecast_fabric::{Change, DriveKind, Rival, ScaledDrive};
 
     use super::*;
-    use crate::Fault;
+    use crate::{Fault, Trouble};
 
     /// Two consoles that arrive together on lines of 2 Mbit/s, which need 28 s. It gives their stretches less headers.
     fn best(change: impl FnOnce(&mut Scenario)) -> Vec<f64> {
@@ -232,6 +178,17 @@ mod tests {
                 it.customers[1].title = 1;
             });
             assert_eq!(two_titles, [2.0, 2.0]);
+        }
+    }
+
+    #[test]
+    fn with_caches_one_title_crosses_a_link_once_for_each_console() {
+        let mut scenario = Scenario::steady(1, 2);
+        scenario.customers[1].arrives = scenario.customers[0].arrives;
+        for (link_bps, owed_bps, slowed) in [(4e6, 0.0, 1.0), (2e6, 0.0, 2.0), (4e6, 3e6, 4.0)] {
+            scenario.provider.backbone_bps = link_bps as u64;
+            let stretches = with_caches(&scenario, &[owed_bps]);
+            assert!(stretches.iter().all(|it| (it - slowed * 1.04).abs() < 1e-6), "{stretches:?}");
         }
     }
 

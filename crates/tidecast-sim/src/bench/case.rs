@@ -8,7 +8,7 @@ use clap::ValueEnum;
 use tidecast_fabric::DriveKind;
 use tidecast_wire::layout::MAX_OBJECT_BYTES;
 
-use super::{Size, Word, lab};
+use super::{Size, Word, lab, random_links};
 
 /// A kind of home, crowd and shared link. Rates are real ones, before they are scaled.
 #[derive(Clone, Debug, PartialEq)]
@@ -52,7 +52,36 @@ impl Case {
         self.words.contains(&word)
     }
 
+    /// If it has random links, those of one seed, as a scenario file of the lab.
+    pub fn scenario_file(&self, seed: u64) -> Option<String> {
+        Some(random_links::file(self, self.random_links()?, seed))
+    }
+
+    pub(super) fn random_links(&self) -> Option<Word> {
+        Word::RANDOM_LINKS.into_iter().find(|word| self.has(*word))
+    }
+
+    fn check_random_links(&self) -> Result<(), String> {
+        let is_size = |part: &&str| part.starts_with("gb=") || part.starts_with("scale=");
+        let others = self.name.split('+').filter(|part| !is_size(part) && *part != "lower-effort");
+        if others.count() > 1 {
+            return Err("random links go only with `gb`, `scale` and `lower-effort`".into());
+        }
+        match (self.gb, self.scale) {
+            (Some(gb), _) if !(0.1..=60.0).contains(&gb) => {
+                Err("random links take a `gb` from 0.1 to 60".into())
+            }
+            (_, Some(scale)) if scale > 200.0 => {
+                Err("random links take a `scale` of 200 at most".into())
+            }
+            _ => Ok(()),
+        }
+    }
+
     fn check(&self) -> Result<(), String> {
+        if self.random_links().is_some() {
+            return self.check_random_links();
+        }
         let parts = || self.name.split('+');
         let suits_lab =
             |part: &str| ["lab=", "sample=", "lower-effort"].iter().any(|it| part.starts_with(it));

@@ -8,7 +8,7 @@ use tidecast_fabric::{Change, LineKind, Rival};
 use tidecast_wire::catalogue::Provider;
 
 use super::sharing::Sharing;
-use super::{Case, Word, lab};
+use super::{Case, Word, home_kind, lab};
 use crate::scenario::{between, pick};
 use crate::{Customer, Disk, Fault, Mode, Scenario, Trouble};
 
@@ -28,6 +28,10 @@ const STOP: f64 = 400.0;
 const FORGETTING: std::ops::Range<f64> = 135.0..260.0;
 /// A stopped console's watchdog leaves its groups within 0.5 s, and a slow leave takes 2 s more.
 const WATCHDOG: f64 = 2.5;
+/// Linux speaks IGMPv2 for this long after a query in that version (RFC 3376, section 8.12).
+const OLD_QUERIER: f64 = 260.0;
+/// The share of a line's rate that a poor tunnel has.
+const TUNNEL: f64 = 0.04;
 
 /// How much is downloaded.
 #[derive(Clone, Copy, Debug)]
@@ -54,7 +58,10 @@ struct Draw<'a> {
 }
 
 pub(crate) fn scenario(case: &Case, size: Size, seed: u64) -> Scenario {
-    if let Some(lab) = &case.lab {
+    let drawn = case.scenario_file(seed).map(|file| {
+        tidecast_report::Scenario::parse(&file, &[]).expect("a drawn scenario is valid")
+    });
+    if let Some(lab) = drawn.as_ref().or(case.lab.as_deref()) {
         let mut scenario =
             lab::scenario(lab, case.sample, seed).expect("it was tried as it was loaded");
         scenario.links.iter_mut().for_each(|link| link.lower_effort |= case.has(Word::LowerEffort));
@@ -85,6 +92,7 @@ pub(crate) fn scenario(case: &Case, size: Size, seed: u64) -> Scenario {
     let slowest =
         slowed.into_iter().flatten().fold(case.lines_mbit.0.min(case.link_mbit), f64::min);
     let until = PATIENCE.0 * need(slowest) + PATIENCE.1;
+    let homes = Vec::from_iter((0..case.consoles).map(|it| home_kind::case_of(case, seed, it)));
     let mut sharing = Sharing { case, scale, rng: scenario.generator("neighbours") };
     scenario.links.extend(sharing.link());
     let mut draw = Draw { case, rng: scenario.generator("link"), until, faults: Vec::new() };
@@ -92,7 +100,8 @@ pub(crate) fn scenario(case: &Case, size: Size, seed: u64) -> Scenario {
     draw.fleet();
     // A crowd arrives over three gigabit downloads at most, so that most of it is there at once.
     let spread = (0.08 * case.consoles as f64).min(3.0) * need(ON_SALE.1);
-    for console in 0..case.consoles {
+    for (console, case) in homes.iter().enumerate() {
+        (draw.case, sharing.case) = (case, case);
         draw.rng = scenario.generator(&format!("home {console}"));
         // Successive seeds and consoles cover the range of rates evenly.
         let place = ((seed % (1 << 20) + console as u64) as f64 * 0.618_033_988_749_895).fract();
@@ -116,6 +125,7 @@ pub(crate) fn scenario(case: &Case, size: Size, seed: u64) -> Scenario {
         scenario.customers.push(Customer {
             title: console % case.titles,
             drive: sharing.drive(console),
+            ipv6_bps: case.has(Word::PoorFamily).then(|| bps(TUNNEL * mbit)),
             multicast: !case.has(Word::UnicastOnly),
             handover: Some(Duration::from_millis(20)),
             ..customer
@@ -156,6 +166,12 @@ impl Draw<'_> {
                 Word::Lossy => line.loss = 0.08,
                 Word::Old => (line.max_groups, line.leave_delay) = (4, millis(2000)),
                 Word::SlowLeave => line.leave_delay = millis(2000),
+                Word::SlowJoins => {
+                    line.join_delay = millis(rng.random_range(2000..=3000));
+                    line.leave_delay = line.join_delay;
+                }
+                Word::Reordering => line.reorder = rng.random_range(0.2..0.3),
+                Word::Batching => line.batch = millis(rng.random_range(100..=300)),
                 Word::FewEntries => line.max_entries = Some(16),
                 Word::LossyIgmp => line.igmp_loss = 0.02,
                 Word::NoMulticast => line.multicast = false,
@@ -206,6 +222,18 @@ impl Draw<'_> {
                 self.add(arrives + done * need + paused, lasts, Trouble::PauseDownload(console));
                 paused += lasts;
             }
+        }
+        if self.case.has(Word::Doubled) {
+            let at = arrives + need * self.rng.random_range(0.0..0.2);
+            self.add(at, self.until, Trouble::DoubleMulticast(console));
+        }
+        if self.case.has(Word::StuckLeaves) {
+            let queried = arrives + need * self.rng.random_range(0.15..0.25);
+            let (forgotten, factor) =
+                (self.rng.random_range(FORGETTING), self.rng.random_range(0.5..0.7));
+            self.add(queried, OLD_QUERIER, Trouble::IgnoreMembership(console));
+            self.add(queried + forgotten, 1.0, Trouble::ExpireGroups(console));
+            self.add(queried + 0.15 * need, self.until, rate(factor));
         }
         let has_rival = [Word::Cubic, Word::Bbr, Word::Reno].iter().any(|w| self.case.has(*w));
         if has_rival && !self.case.has(Word::Stays) {

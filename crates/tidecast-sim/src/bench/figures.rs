@@ -6,8 +6,8 @@ use tidecast_fabric::{DriveKind, GameCounters, VideoCounters};
 
 use super::statistics::{mean, percentile};
 use super::supply::Supply;
-use super::{Case, best, neighbours};
-use crate::{Breach, Cause, Outcome, Scenario, Second, Trouble};
+use super::{Case, best, home_kind, neighbours, regaining};
+use crate::{Breach, Cause, Entries, Outcome, Scenario, Second, Trouble};
 
 /// The heading for [`row`].
 pub const HEADING: &str = "\
@@ -59,6 +59,14 @@ pub struct Download {
     pub line_stretch: f64,
     /// The same in a fluid model that wastes nothing.
     pub best_stretch: f64,
+    /// The same with a perfect cache above its access link, and no multicast.
+    pub cache_stretch: f64,
+    /// Where the time went by which `line_stretch` is over one.
+    pub ledger: Entries,
+    /// What marks its home, such as `policed`.
+    pub home: &'static str,
+    /// The seconds that it took to regain its rate after a link's collapse.
+    pub regained: Option<f64>,
     /// What line and link would have carried in its time, over the title's length.
     pub stretch: f64,
     /// The same up to its last packet.
@@ -90,6 +98,20 @@ pub struct Download {
 }
 
 impl Figures {
+    /// The twentieth of its downloads for which `stretch` is greatest, and one at least.
+    pub fn slowest(&self, stretch: fn(&Download) -> f64) -> Vec<&Download> {
+        let mut downloads = Vec::from_iter(&self.downloads);
+        downloads.sort_by(|one, other| stretch(other).total_cmp(&stretch(one)));
+        downloads.truncate(self.downloads.len().div_ceil(20));
+        downloads
+    }
+
+    /// The mean stretch of its slowest twentieth, over that of the fluid model's.
+    pub fn tail_over_best(&self) -> f64 {
+        let tail = |stretch| mean(self.slowest(stretch).into_iter().map(stretch));
+        tail(|it| it.line_stretch) / tail(|it| it.best_stretch)
+    }
+
     pub(super) fn new(scenario: &Scenario, outcome: &Outcome) -> Self {
         let consoles = || 0..scenario.customers.len();
         let length_of =
@@ -98,6 +120,7 @@ impl Figures {
         let neighbours = neighbours::rates(scenario, outcome);
         let owed = Vec::from_iter(neighbours.iter().map(|it| it.owed));
         let (line_times, best) = (best::line_times(scenario), best::stretches(scenario, &owed));
+        let with_caches = best::with_caches(scenario, &owed);
         let owed = Some(owed.iter().sum::<f64>()).filter(|owed| *owed > 0.0);
         let download = |console: usize| {
             let (customer, line) = (&scenario.customers[console], &outcome.lines[console]);
@@ -114,6 +137,10 @@ impl Figures {
                 is_finished: outcome.took[console].is_some(),
                 line_stretch: verified.as_secs_f64() / line_times[console],
                 best_stretch: best[console],
+                cache_stretch: with_caches[console],
+                ledger: outcome.ledgers[console].stretches(line_times[console]),
+                home: home_kind::of(scenario, console),
+                regained: regaining::seconds(scenario, console, &outcome.intake[console]),
                 carried: (line.multicast_bytes + line.unicast_bytes) as f64 / in_home,
                 longest_wait,
                 last_wait,

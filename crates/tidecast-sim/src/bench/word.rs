@@ -35,6 +35,20 @@ pub enum Word {
     FewEntries,
     /// A gateway that loses 2% of joins and leaves.
     LossyIgmp,
+    /// Joins and leaves both take 2 to 3 s.
+    SlowJoins,
+    /// An old querier makes the router ignore joins and leaves. The line then falls to between 50 and 70%.
+    StuckLeaves,
+    /// From early in the download, the line carries each channel packet twice.
+    Doubled,
+    /// From 20 to 30% of packets come 10 ms late, as over two bonded paths.
+    Reordering,
+    /// Wi-Fi that hands packets over in batches, 100 to 300 ms apart.
+    Batching,
+    /// The console dials by IPv6 first, which comes through a tunnel with 4% of the line's rate and no multicast.
+    PoorFamily,
+    /// Each two consoles have another of the kinds of home that the rows under `lone/` have.
+    AnyHome,
     /// Multicast does not reach the home.
     NoMulticast,
     /// A policer, which has no queue.
@@ -101,11 +115,32 @@ pub enum Word {
     LowerEffort,
     /// A relay with a port of 100 Gbit/s stands above the shared link, and has every title.
     Relay,
+    /// Random links: two with 14 to 40 homes each, whose room swings between a fifth and nine tenths.
+    CrowdedLinks,
+    /// Random links: the same two, with a fifth to a half of their room from before the first console comes.
+    FullLinks,
+    /// Random links: eight with 4 to 9 homes each, which want 4 to 10 titles.
+    SeveralTitles,
+    /// Random links: two with 6 to 16 homes each, and neighbours' TCP and video.
+    BusyNeighbours,
+    /// Random links: one with 24 homes, and room for six of the fastest lines.
+    WideLink,
+    /// Random links: one with 14 to 40 homes, which falls to between 0.3 and 5% for 25 s.
+    CollapsingLink,
 }
 
 impl Word {
     pub(super) const NEIGHBOURS: [Self; 3] =
         [Self::CubicNeighbours, Self::BbrNeighbours, Self::VideoNeighbours];
+    /// Each of these decides the links, the titles and the homes.
+    pub(super) const RANDOM_LINKS: [Self; 6] = [
+        Self::CrowdedLinks,
+        Self::FullLinks,
+        Self::SeveralTitles,
+        Self::BusyNeighbours,
+        Self::WideLink,
+        Self::CollapsingLink,
+    ];
 }
 
 /// Every word and setting with its meaning, for a command's help.
@@ -132,4 +167,6 @@ Settings:
   disk=KIND         hard-disk, emmc, sata, nvme, or mixed for each in turn
   lab=FILE.toml     A scenario of the lab. It goes only with sample and lower-effort
   sample=N          One in N of that scenario's access links, which the seed picks
+
+A word for random links goes only with gb, scale and lower-effort. It has gb=4 and scale=50 by default.
 ";

@@ -20,7 +20,7 @@ use tidecast_wire::catalogue::Title;
 use tidecast_wire::code::ReceivedRow;
 use tidecast_wire::frame::Frame;
 use tidecast_wire::keys::TAG_LEN;
-use tidecast_wire::message::{Message, Notice, ToConsole, ToEdge};
+use tidecast_wire::message::{ChannelStatus, Message, Notice, ToConsole, ToEdge};
 use tidecast_wire::refusal::Refusal;
 use tidecast_wire::time::Time;
 
@@ -94,6 +94,8 @@ pub(crate) struct Checks<'a> {
     pub refusals: refusals::Refusals,
     /// The bytes of blocks that each console has been sent.
     pub blocks_sent: Vec<u64>,
+    /// The last word on its links that each console has been sent.
+    pub statuses: Vec<Option<ChannelStatus>>,
     pub lockout: lockout::Lockout,
     pub overload: overload::Overload,
     pub leftovers: leftovers::Leftovers,
@@ -121,6 +123,7 @@ impl<'a> Checks<'a> {
             silence: silence::Silence::new(honest),
             refusals: Default::default(),
             blocks_sent: vec![0; honest + scenario.hostile.len()],
+            statuses: vec![None; honest + scenario.hostile.len()],
             lockout: Default::default(),
             overload: overload::Overload::new(scenario.limits, by_all.map(|title| &*titles[title])),
             leftovers: Default::default(),
@@ -216,7 +219,7 @@ impl<'a> Checks<'a> {
         (edge, console): (usize, usize),
         message: &ToConsole<'_>,
     ) {
-        self.refusals.told(console, message);
+        self.note_told(console, message);
         if let Message::Draft(Frame::Key(key)) = message {
             self.trace(now, format_args!("edge {edge} answers console {console}'s pass: {key:?}"));
             let result = self.lockout.keyed(console, key);
@@ -230,7 +233,7 @@ impl<'a> Checks<'a> {
         if let Message::Own(notice) = message {
             self.trace(now, format_args!("edge {edge} tells console {console}: {notice:?}"));
         }
-        self.refusals.told(console, message);
+        self.note_told(console, message);
         if let Message::Block { bytes, .. } = message {
             self.blocks_sent[console] += bytes.len() as u64;
         }
@@ -248,5 +251,15 @@ impl<'a> Checks<'a> {
         };
         let within_limits = self.overload.told(party, message);
         self.record(result.and(within_limits));
+    }
+
+    fn note_told(&mut self, console: usize, message: &ToConsole<'_>) {
+        self.refusals.told(console, message);
+        let status = match message {
+            Message::Own(Notice::Offer(offer)) => &offer.channel_status,
+            Message::Own(Notice::ChannelStatus(status)) => status,
+            _ => return,
+        };
+        self.statuses[console] = Some(status.clone());
     }
 }

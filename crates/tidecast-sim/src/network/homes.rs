@@ -24,6 +24,8 @@ pub(super) struct Home {
     pub household: Household<Sent>,
     pub consoles: Vec<usize>,
     pub link: usize,
+    /// How many times each channel packet comes down its line.
+    pub copies: u64,
     /// As `carriers` knows them.
     flows: Vec<Flow>,
 }
@@ -33,7 +35,7 @@ impl Homes {
     pub(super) fn add(&mut self, household: Household<Sent>, link: usize) {
         let consoles = vec![self.places.len()];
         self.places.push(self.all.len());
-        self.all.push(Home { household, consoles, link, flows: Vec::new() });
+        self.all.push(Home { household, consoles, link, copies: 1, flows: Vec::new() });
     }
 
     /// Puts the next console in an earlier one's home.
@@ -48,6 +50,16 @@ impl Homes {
 
     pub(super) fn home_of(&mut self, console: usize) -> &mut Home {
         &mut self.all[self.places[console]]
+    }
+
+    pub fn set_doubled(&mut self, console: usize, is_doubled: bool) {
+        self.home_of(console).copies = 1 + u64::from(is_doubled);
+    }
+
+    /// Each group that some home carries, with that home's link.
+    pub fn groups_by_link(&self) -> impl Iterator<Item = (Ipv4Addr, usize)> {
+        let flows = self.carriers.iter();
+        flows.flat_map(|((_, group), links)| links.keys().map(|link| (*group, *link)))
     }
 
     /// What each console's line has carried.

@@ -64,6 +64,13 @@ impl Links {
         }
     }
 
+    pub fn neighbour_bytes(&self, link: usize) -> u64 {
+        match self {
+            Self::One(..) => 0,
+            Self::Tree(tree, _) => tree.neighbour_bytes(link),
+        }
+    }
+
     /// What the one link has carried, or else each of the tree.
     pub fn counters(&self) -> (LineCounters, Vec<LinkCounters>) {
         match self {

@@ -1,11 +1,13 @@
 //! Carries packets over the shared links and each home's line, and heartbeats between edges.
 
+mod addresses;
 mod homes;
 mod links;
 mod mailbox;
+mod sockets;
 
 use std::collections::VecDeque;
-use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+use std::net::{Ipv4Addr, SocketAddr};
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -16,18 +18,20 @@ use tidecast_fabric::{Addressee, Household, LineKind, SharedLinks, edge_address,
 use tidecast_wire::pacer::Pacer;
 use tidecast_wire::time::Time;
 
-use self::homes::{Flow, Home, Homes};
+pub(crate) use self::addresses::{console_address, console_at, facing, in_ipv6, v4};
+use self::homes::{Flow, Homes};
 use self::links::{Destination, Links};
 use self::mailbox::Mailbox;
-use crate::Scenario;
+pub(crate) use self::sockets::Meter;
+use self::sockets::Sockets;
 use crate::scenario::pick;
 use crate::streams::Listener;
 use crate::traffic::{Cause, Traffic};
 use crate::world::TICK;
+use crate::{Customer, Scenario};
 
 /// Sockets hand multicast over in batches, to save wake-ups.
 const HANDOVER_MS: [u64; 3] = [1, 20, 160];
-const FIRST_CONSOLE: u32 = Ipv4Addr::new(10, 0, 0, 0).to_bits();
 /// A throttled port takes this much of its rate at once.
 const PORT_BURST: Duration = Duration::from_millis(50);
 const PEER_DELAY: Duration = Duration::from_millis(2);
@@ -35,7 +39,9 @@ const PEER_DELAY: Duration = Duration::from_millis(2);
 pub(crate) struct Network {
     pub links: Links,
     pub homes: Homes,
-    pub at_consoles: Vec<Mailbox<Arrival>>,
+    pub at_consoles: Sockets,
+    /// For each console, the tunnel above its line that its IPv6 comes through, if it has IPv6.
+    ipv6_tunnels: Vec<Option<Household>>,
     /// Datagrams, and where they are from. The relay's socket follows the edges'.
     pub at_edges: Vec<Mailbox<(SocketAddr, Vec<u8>)>>,
     /// Heartbeats, by the edge that sent them.
@@ -57,12 +63,12 @@ pub(crate) struct Network {
     sent: Vec<Sent>,
     /// How many channel packets of each edge have reached a home in the last second, and in this one.
     reach: Vec<[u64; 2]>,
+    /// The links whose homes the packet in hand has reached.
+    reached: Vec<usize>,
     /// When a link last dropped a packet.
     last_drop: Option<Time>,
     ports: Vec<Pacer>,
     pub traffic: Traffic,
-    /// How often each console is handed its multicast.
-    handovers: Vec<Duration>,
     rng: SmallRng,
 }
 
@@ -107,16 +113,23 @@ impl Network {
         };
         let consoles = scenario.customers.len() + scenario.hostile.len();
         let servers = scenario.edges + scenario.relay_bps.iter().len();
+        let handover = |console| {
+            let drawn = Duration::from_millis(pick(&mut rng, &HANDOVER_MS));
+            scenario.customers.get(console).and_then(|it: &Customer| it.handover).unwrap_or(drawn)
+        };
+        let tunnel = |console| {
+            let rate_bps = scenario.customers.get(console).and_then(|it: &Customer| it.ipv6_bps)?;
+            Some(Household::new(seed, rate_bps, &shared))
+        };
         Self {
             links,
             homes,
-            at_consoles: Mailbox::many(consoles),
-            handovers: (0..consoles)
-                .map(|line| {
-                    let drawn = Duration::from_millis(pick(&mut rng, &HANDOVER_MS));
-                    scenario.customers.get(line).and_then(|c| c.handover).unwrap_or(drawn)
-                })
-                .collect(),
+            at_consoles: Sockets {
+                mailboxes: Mailbox::many(consoles),
+                handovers: (0..consoles).map(handover).collect(),
+                meters: vec![Meter::default(); consoles],
+            },
+            ipv6_tunnels: (0..consoles).map(tunnel).collect(),
             at_edges: Mailbox::many(servers),
             heartbeats: Mailbox::many(scenario.edges),
             severed: Vec::new(),
@@ -128,6 +141,7 @@ impl Network {
             copies: Mailbox::new(),
             sent: Vec::new(),
             reach: vec![[0; 2]; scenario.edges],
+            reached: Vec::new(),
             last_drop: None,
             ports: (0..servers).map(|_| Pacer::default()).collect(),
             traffic: Traffic::default(),
@@ -146,6 +160,11 @@ impl Network {
         }
     }
 
+    /// What each console's meter has counted since the last call.
+    pub fn take_meters(&mut self) -> Vec<Meter> {
+        self.at_consoles.meters.iter_mut().map(std::mem::take).collect()
+    }
+
     /// The edge whose channels bring homes the most packets.
     pub fn main_sender(&self) -> usize {
         (0..self.reach.len()).max_by_key(|edge| self.reach[*edge]).unwrap_or(0)
@@ -159,6 +178,10 @@ impl Network {
     }
 
     fn forward(&mut self, edge: usize, group: SocketAddr, packet: &[u8]) {
+        // No tunnel carries multicast.
+        if group.is_ipv6() {
+            return;
+        }
         let (source, group) = (v4(edge_address(edge).ip()), v4(group.ip()));
         let pruned = !self.homes.carriers.contains_key(&(source, group));
         if !pruned && !self.stranded.contains(&edge) {
@@ -168,9 +191,8 @@ impl Network {
 
     /// The edge or relay that has an address.
     pub fn server_at(&self, address: SocketAddr) -> Option<usize> {
-        let IpAddr::V4(ip) = address.ip() else { return None };
-        let server = edge_of(ip);
-        (server < self.at_edges.len() && edge_address(server) == address).then_some(server)
+        let server = Some(edge_of(v4(address.ip()))).filter(|it| *it < self.at_edges.len())?;
+        (facing(edge_address(server), address) == address).then_some(server)
     }
 
     pub fn send_down(&mut self, edge: usize, to: SocketAddr, packet: &[u8]) {
@@ -183,7 +205,9 @@ impl Network {
     /// so it gets multicast and unicast mixed at random, or the kind that went last would lose all.
     pub fn carry(&mut self, now: Time) {
         let mut sent = std::mem::take(&mut self.sent);
-        if self.last_drop.is_some_and(|at| now - at < Duration::from_secs(1)) {
+        let is_link_full = self.last_drop.is_some_and(|at| now - at < Duration::from_secs(1));
+        // A line whose leaves don't act stays as full as such a link.
+        if is_link_full || self.homes.all.iter().any(|home| home.household.is_unheard()) {
             sent = self.mixed(sent);
         }
         // Neighbours send evenly, so a step's packets in one burst would lose more than their share.
@@ -200,7 +224,7 @@ impl Network {
         }
         for home in &mut self.homes.all {
             while let Some((arrives, sent)) = home.household.poll(now) {
-                deliver(&mut self.at_consoles, &self.handovers, home, arrives, &sent);
+                self.at_consoles.deliver(home, arrives, &sent);
             }
         }
     }
@@ -219,20 +243,25 @@ impl Network {
     fn carry_multicast(&mut self, now: Time, flow @ (source, group): Flow, packet: Rc<[u8]>) {
         let (carriers, sent) =
             (&self.homes.carriers[&flow], Sent::ToGroup(source, group, packet.clone()));
-        let (to, mut reached) = ((Destination::Flow(flow), carriers.keys().copied()), 0);
+        let to = (Destination::Flow(flow), carriers.keys().copied());
+        self.reached.clear();
         self.links.down(to, (now, packet.len()), |link, below| {
-            reached += 1;
+            self.reached.push(link);
             for place in &carriers[&link] {
                 let (home, to) = (&mut self.homes.all[*place], Addressee::Group(group));
                 self.reach[edge_of(source)][1] += 1;
-                if let Some(arrives) =
-                    home.household.down_to(below, packet.len(), to, || sent.clone())
-                {
-                    deliver(&mut self.at_consoles, &self.handovers, home, arrives, &sent);
+                self.at_consoles.count_multicast(home, flow, &packet, true);
+                for _ in 0..home.copies {
+                    let arrives = home.household.down_to(below, packet.len(), to, || sent.clone());
+                    arrives.into_iter().for_each(|at| self.at_consoles.deliver(home, at, &sent));
                 }
             }
         });
-        self.count(now, Cause::Channel, &packet, reached == carriers.len());
+        let missed = carriers.iter().filter(|(link, _)| !self.reached.contains(link));
+        for place in missed.flat_map(|(_, places)| places) {
+            self.at_consoles.count_multicast(&self.homes.all[*place], flow, &packet, false);
+        }
+        self.count(now, Cause::Channel, &packet, self.reached.len() == carriers.len());
     }
 
     fn carry_unicast(&mut self, now: Time, edge: usize, to: SocketAddr, packet: Rc<[u8]>) {
@@ -247,6 +276,10 @@ impl Network {
         let is_edge = edge < self.heartbeats.len();
         let cause = if is_edge { Cause::of_unicast(&packet) } else { Cause::Relay };
         self.count(now, cause, &packet, below.is_some());
+        self.at_consoles.count_unicast(console, &packet, below.is_some());
+        if let Some(tunnel) = self.ipv6_tunnels[console].as_mut().filter(|_| to.is_ipv6()) {
+            below = below.and_then(|at| tunnel.down(at, packet.len(), false));
+        }
         let flow = (console * self.at_edges.len() + edge) as u32;
         let device = Addressee::Device { device: console as u32, flow };
         let (payload, sent) = (packet.len(), Sent::ToConsole(edge, to, packet));
@@ -254,7 +287,7 @@ impl Network {
         if let Some(arrives) =
             below.and_then(|at| home.household.down_to(at, payload, device, || sent.clone()))
         {
-            deliver(&mut self.at_consoles, &self.handovers, home, arrives, &sent);
+            self.at_consoles.deliver(home, arrives, &sent);
         }
     }
 
@@ -286,44 +319,5 @@ impl Network {
                 self.heartbeats[to].put(now + PEER_DELAY, (from, heartbeat.to_vec()));
             }
         }
-    }
-}
-
-/// Puts a packet that has reached a home in the sockets that it is for.
-fn deliver(
-    sockets: &mut [Mailbox<Arrival>],
-    handovers: &[Duration],
-    home: &Home,
-    arrives: Time,
-    sent: &Sent,
-) {
-    match sent {
-        Sent::ToGroup(source, group, packet) => {
-            for &console in
-                home.consoles.iter().filter(|it| home.household.is_joined(**it, *source, *group))
-            {
-                let period = handovers[console];
-                let handed = Time(period * arrives.0.div_duration_f64(period).ceil() as u32);
-                sockets[console].put(handed, Arrival::Channel(arrives, packet.clone()));
-            }
-        }
-        Sent::ToConsole(edge, to, packet) => sockets[console_at(*to)]
-            .put(arrives, Arrival::Unicast(edge_address(*edge), *to, packet.clone())),
-    }
-}
-
-/// A console's address. Its port changes with each new process, and when its gateway forgets it.
-pub(crate) fn console_address(console: usize, changes: u16) -> SocketAddr {
-    (Ipv4Addr::from_bits(FIRST_CONSOLE + console as u32), 1024 + changes).into()
-}
-
-pub(crate) fn console_at(address: SocketAddr) -> usize {
-    (v4(address.ip()).to_bits() - FIRST_CONSOLE) as usize
-}
-
-pub(crate) fn v4(address: IpAddr) -> Ipv4Addr {
-    match address {
-        IpAddr::V4(address) => address,
-        IpAddr::V6(_) => unreachable!("every simulated edge has an IPv4 address"),
     }
 }

@@ -40,6 +40,10 @@ impl World<'_> {
                 }
                 Trouble::KillSender if on => _ = self.senders.insert(index, network.main_sender()),
                 Trouble::StopRival(console) => network.homes.of(*console).set_rival(*now, !on),
+                Trouble::IgnoreMembership(console) => {
+                    network.homes.of(*console).set_unheard(*now, on)
+                }
+                Trouble::DoubleMulticast(console) => network.homes.set_doubled(*console, on),
                 Trouble::WrongMap(factor) => {
                     self.log.remapping = Some(if on { *factor } else { 1.0 })
                 }
@@ -147,6 +151,8 @@ impl World<'_> {
                 | Trouble::Backbone(_)
                 | Trouble::Link(..)
                 | Trouble::ExpireGroups(_)
+                | Trouble::IgnoreMembership(_)
+                | Trouble::DoubleMulticast(_)
                 | Trouble::StopRival(_)
                 | Trouble::WrongMap(_)
                 | Trouble::DamageToken(_)

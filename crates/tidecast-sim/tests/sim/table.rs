@@ -30,6 +30,9 @@ fn a_case_that_cannot_be_played_is_refused_with_its_cause() {
         ("bbr-neighbours", "need `link`"),
         ("lab=crowded-nodes+sample=13", "no console"),
         ("lab=crowded-nodes+wifi", "goes only with"),
+        ("crowded-links+wifi", "go only with"),
+        ("crowded-links+wide-link", "go only with"),
+        ("crowded-links+gb=500", "0.1 to 60"),
     ] {
         let error = case.parse::<Case>().unwrap_err();
         assert!(error.contains(cause), "{error}");

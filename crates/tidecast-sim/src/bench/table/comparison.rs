@@ -3,16 +3,14 @@
 use std::collections::BTreeSet;
 use std::fmt;
 
-use super::printing::brief;
+use super::printing::{brief, is_printed};
 use super::{Summary, Table};
-use crate::bench::statistics::{geometric_mean, mean};
+use crate::bench::statistics::{geometric_mean, mean_and_margin};
 
 /// A smaller change of the mean stretch is no change.
 const LEAST_CHANGE: f64 = 0.005;
 /// Another figure is shown if it has changed by this share, and by this much.
 const NOTABLE: (f64, f64) = (0.1, 0.05);
-/// Student's t for 90% confidence, from one degree of freedom up.
-const STUDENT: [f64; 6] = [6.31, 2.92, 2.35, 2.13, 2.02, 1.94];
 
 /// The rows that two runs played alike. It prints as Markdown.
 #[derive(Debug)]
@@ -28,11 +26,7 @@ impl<'a> Comparison<'a> {
             let (old, new) = (old.first_seed, new.first_seed);
             return Err(format!("one run's seeds count from {old}, and the other's from {new}"));
         }
-        let partner = |row: &'a Summary| {
-            let is_alike =
-                |it: &&Summary| it.case == row.case && it.by_seed.len() == row.by_seed.len();
-            Some((old.rows.iter().find(is_alike)?, row))
-        };
+        let partner = |row| Some((old.partner_of(row)?, row));
         let pairs = Vec::from_iter(new.rows.iter().filter_map(partner));
         if pairs.is_empty() {
             return Err("no row has the same case and seeds in both runs".into());
@@ -45,12 +39,7 @@ impl<'a> Comparison<'a> {
 fn change(old: &Summary, new: &Summary) -> (f64, f64) {
     let changes =
         Vec::from_iter(old.by_seed.iter().zip(&new.by_seed).map(|(old, new)| (new / old).ln()));
-    let (change, freedom) = (mean(changes.iter().copied()), changes.len().saturating_sub(1));
-    if freedom == 0 {
-        return (change, f64::INFINITY);
-    }
-    let variance = mean(changes.iter().map(|it| (it - change).powi(2))) / freedom as f64;
-    (change, STUDENT[freedom.min(STUDENT.len()) - 1] * variance.sqrt())
+    mean_and_margin(&changes)
 }
 
 fn verdict(old: &Summary, new: &Summary) -> &'static str {
@@ -68,7 +57,7 @@ fn other_changes(old: &Summary, new: &Summary) -> Vec<String> {
     let changed = |name: &String| {
         let (old, new) = (old.figure(name), new.figure(name));
         let is_notable = (new - old).abs() > NOTABLE.1.max(NOTABLE.0 * old.min(new));
-        (is_notable && name != "p50" && name != "p99")
+        (is_notable && is_printed(name) && name != "p50" && name != "p99")
             .then(|| format!("{name} {} to {}", brief(old), brief(new)))
     };
     names.into_iter().filter_map(changed).collect()
@@ -120,8 +109,7 @@ mod tests {
     use super::*;
 
     fn summary(by_seed: &[f64]) -> Summary {
-        let (name, case, figures, breaches, played_s) = Default::default();
-        Summary { name, case, figures, by_seed: by_seed.to_vec(), breaches, played_s }
+        Summary { by_seed: by_seed.to_vec(), ..Summary::default() }
     }
 
     #[test]

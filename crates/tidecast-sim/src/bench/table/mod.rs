@@ -1,9 +1,11 @@
 //! One fixed table of lines, homes, disks and links. A change to rate control or storage is judged by all of it.
 
 mod comparison;
+mod ledgers;
 mod printing;
 mod rows;
 mod summary;
+mod targets;
 
 use std::collections::BTreeMap;
 use std::time::Instant;
@@ -11,9 +13,17 @@ use std::time::Instant;
 use serde::{Deserialize, Serialize};
 
 pub use self::comparison::Comparison;
+pub use self::ledgers::Ledgers;
 pub use self::rows::rows;
+pub use self::targets::{Targets, has_target};
 use super::{Case, Size, play, scenario};
 use crate::in_parallel;
+
+/// Seeds below this are for tuning. Those from it up are only for reporting.
+pub const REPORTING_SEED: u64 = 1_000_000;
+
+/// Figures by their names. One that does not apply is left out.
+pub type Named = BTreeMap<String, f64>;
 
 /// A case, and how often it is played.
 #[derive(Clone, Debug)]
@@ -36,20 +46,36 @@ pub struct Table {
 }
 
 /// What came of one row, over every console of every seed.
-#[derive(Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
 pub struct Summary {
     /// The row's name.
     pub name: String,
     /// Its case, as the example `real_length` takes it.
     pub case: String,
-    /// By name. One that does not apply to the row is left out.
-    pub figures: BTreeMap<String, f64>,
+    /// Over all the seeds.
+    pub figures: Named,
+    /// The same for each seed alone.
+    pub figures_by_seed: Vec<Named>,
+    /// All its downloads, the slowest twentieth of each seed, and each kind of home if there are several.
+    pub parts: Vec<Part>,
     /// The geometric mean of the stretches, seed by seed.
     pub by_seed: Vec<f64>,
     /// Broken promises and unfinished downloads, with their seeds.
     pub breaches: Vec<String>,
     /// How long it took to play. Nothing else here depends on the machine.
     pub played_s: f64,
+}
+
+/// Some of a row's downloads.
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
+pub struct Part {
+    /// `all`, `slowest` or a kind of home.
+    pub name: String,
+    /// Those figures that are of downloads.
+    pub figures: Named,
+    /// The mean stretch that went to each [`Entry`](crate::Entry).
+    pub ledger: Named,
 }
 
 impl Table {
@@ -76,6 +102,16 @@ impl Table {
             Summary::new(&rows[runs[0].0], &Vec::from_iter(runs.iter().map(|run| &run.1)), played_s)
         });
         Self { first_seed, rows: summaries.collect() }
+    }
+
+    /// Its row that played the same case on as many seeds.
+    fn partner_of(&self, row: &Summary) -> Option<&Summary> {
+        self.rows.iter().find(|it| it.case == row.case && it.by_seed.len() == row.by_seed.len())
+    }
+
+    fn seeds(&self) -> String {
+        let purpose = if self.first_seed < REPORTING_SEED { "tuning" } else { "reporting" };
+        format!("Seeds count from {}, and are for {purpose}.", self.first_seed)
     }
 }
 

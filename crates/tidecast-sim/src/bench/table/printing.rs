@@ -20,6 +20,23 @@ const COLUMNS: [&str; 11] = [
     "longest_wait_s",
 ];
 
+/// Figures that only the JSON file, the targets and the ledgers show.
+const UNPRINTED: [&str; 9] = [
+    "mean",
+    "best_mean",
+    "tail_over_best",
+    "over_best_p99",
+    "cache_p50",
+    "cache_p99",
+    "gain_over_cache",
+    "slower_than_cache_percent",
+    "rival_tenth_percent",
+];
+
+pub(super) fn is_printed(figure: &str) -> bool {
+    !UNPRINTED.contains(&figure)
+}
+
 impl fmt::Display for Table {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         writeln!(
@@ -43,6 +60,7 @@ impl fmt::Display for Table {
                 wait,
             ] = COLUMNS.map(|name| row.figure(name));
             let others = row.figures.iter().filter(|(name, _)| !COLUMNS.contains(&name.as_str()));
+            let others = others.filter(|(name, _)| is_printed(name));
             let others =
                 Vec::from_iter(others.map(|(name, value)| format!("{name} {}", brief(*value))));
             writeln!(
@@ -65,7 +83,7 @@ impl fmt::Display for Table {
         for rows in self.rows.chunk_by(|one, next| one.group() == next.group()) {
             write!(f, "; {} {:.3}", rows[0].group(), over_best(rows))?;
         }
-        writeln!(f, ". Seeds count from {}.", self.first_seed)?;
+        writeln!(f, ". {}", self.seeds())?;
         let mut breaches =
             self.rows.iter().flat_map(|row| row.breaches.iter().map(|it| (&row.name, it)));
         breaches.try_for_each(|(row, breach)| writeln!(f, "{row}, {breach}"))
