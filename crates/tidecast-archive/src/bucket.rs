@@ -1,5 +1,6 @@
 //! A store in an S3 bucket, whose server must honour `If-None-Match: *`.
 
+use std::collections::BTreeSet;
 use std::fmt;
 
 use bytes::Bytes;
@@ -13,6 +14,8 @@ use crate::store::{Answer, Created, Error, Store, is_key};
 
 /// The most parts of a listing that are asked for at once.
 const PARTS_AT_ONCE: usize = 128;
+/// The keys in one answer from S3. All are looked at, since a few may be in order by chance.
+const PAGE: usize = 1000;
 
 /// A store in a bucket. Its credentials need no right to delete.
 pub struct Bucket {
@@ -42,28 +45,39 @@ impl Bucket {
         })
     }
 
-    /// The names directly under a folder that come after one key, up to another.
+    /// The keys that the bucket lists after one key. It stops once it has a full page, and a key past `up_to`.
     async fn list_part(
         &self,
         folder: &Path,
         after: Option<&Path>,
         up_to: Option<&Path>,
-    ) -> Result<Vec<String>, Error> {
+    ) -> Result<Vec<Path>, Error> {
         let mut objects = match after {
             Some(after) => self.client.list_with_offset(Some(folder), after),
             None => self.client.list(Some(folder)),
         };
-        let mut names = Vec::new();
-        while let Some(object) = objects.try_next().await.map_err(|cause| Error::of(self, cause))?
-            && up_to.is_none_or(|last| object.location <= *last)
-        {
-            // Many tools leave an empty object that is named as the folder itself.
-            let is_within = object.location.parts().count() == folder.parts().count() + 1;
-            names.extend(
-                object.location.filename().filter(|it| is_within && is_key(it)).map(String::from),
-            );
+        let mut keys = Vec::new();
+        while let Some(object) = objects.try_next().await.map_err(|cause| Error::of(self, cause))? {
+            let is_past = up_to.is_some_and(|last| object.location > *last);
+            keys.push(object.location);
+            if is_past && keys.len() >= PAGE {
+                break;
+            }
         }
-        Ok(names)
+        Ok(keys)
+    }
+
+    /// Every key, unless the bucket refuses to list from a key, or does not list in order.
+    async fn list_sorted_parts(&self, folder: &Path, ends: &[Path]) -> Option<Vec<Path>> {
+        let part = |nth: usize| self.list_part(folder, ends[..nth].last(), ends.get(nth));
+        let parts = stream::iter(Vec::from_iter((0..=ends.len()).map(part)));
+        let parts: Vec<_> = parts.buffered(PARTS_AT_ONCE).try_collect().await.ok()?;
+        let meets_next = |(end, [part, next]): (&Path, &[Vec<Path>; 2])| {
+            part.iter().find(|key| *key > end) == next.first()
+        };
+        let are_sorted = parts.iter().all(|part| part.is_sorted());
+        (are_sorted && ends.iter().zip(parts.array_windows()).all(meets_next))
+            .then(|| parts.concat())
     }
 
     fn path(&self, key: &str) -> Path {
@@ -108,19 +122,32 @@ impl Store for Bucket {
     }
 
     fn list<'a>(&'a self, folder: &'a str) -> Answer<'a, Vec<String>> {
-        self.list_in_parts(folder, Vec::new())
+        Box::pin(async move {
+            let folder = self.path(folder);
+            Ok(names_in(&folder, &self.list_part(&folder, None, None).await?))
+        })
     }
 
     fn list_in_parts<'a>(&'a self, folder: &'a str, ends: Vec<String>) -> Answer<'a, Vec<String>> {
+        if ends.is_empty() {
+            return self.list(folder);
+        }
         Box::pin(async move {
             let ends = Vec::from_iter(ends.iter().map(|end| self.path(&format!("{folder}/{end}"))));
-            let folder = self.path(folder);
-            let part = |nth: usize| self.list_part(&folder, ends[..nth].last(), ends.get(nth));
-            let parts = stream::iter(Vec::from_iter((0..=ends.len()).map(part)));
-            let mut names = parts.buffered(PARTS_AT_ONCE).try_concat().await?;
-            names.sort();
-            names.dedup();
-            Ok(names)
+            let path = self.path(folder);
+            match self.list_sorted_parts(&path, &ends).await {
+                Some(keys) => Ok(names_in(&path, &keys)),
+                // S3's directory buckets and Storj have orders of their own.
+                None => self.list(folder).await,
+            }
         })
     }
+}
+
+/// The last parts of the keys that are directly under a folder, in ascending order.
+fn names_in(folder: &Path, keys: &[Path]) -> Vec<String> {
+    // Many tools leave an empty object that is named as the folder itself.
+    let within = keys.iter().filter(|key| key.parts().count() == folder.parts().count() + 1);
+    let names = within.filter_map(Path::filename).filter(|name| is_key(name));
+    BTreeSet::from_iter(names).into_iter().map(String::from).collect()
 }

@@ -22,6 +22,8 @@ pub trait Store: fmt::Display + Send + Sync + 'static {
     fn list<'a>(&'a self, folder: &'a str) -> Answer<'a, Vec<String>>;
 
     /// The same. A store that lists in pages asks at once for the parts that end with these names, and for the rest.
+    ///
+    /// If its pages are sorted and their order is not, it may skip names before the last of the `ends`.
     fn list_in_parts<'a>(&'a self, folder: &'a str, _ends: Vec<String>) -> Answer<'a, Vec<String>> {
         self.list(folder)
     }

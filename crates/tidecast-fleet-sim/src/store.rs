@@ -3,11 +3,12 @@
 use std::collections::BTreeMap;
 use std::fmt;
 use std::future::poll_fn;
+use std::ops::Range;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::task::{Poll, Waker};
 
 use bytes::Bytes;
-use futures_util::FutureExt;
+use futures_util::{FutureExt, TryFutureExt};
 use tidecast_archive::{Answer, Created, Error, Store};
 
 /// A store that takes no time, but counts the round trips that a caller would wait for.
@@ -23,6 +24,8 @@ pub struct Contents {
     pub mishap: Option<Mishap>,
     /// Puts that have failed, and have yet to land.
     pub late: Vec<(String, Bytes)>,
+    /// The slots that a listing in parts skips, as it can in a bucket that is nearly sorted.
+    pub skipped_by_parts: Range<u64>,
     /// How many bytes it has given out.
     pub bytes_read: usize,
     /// How many round trips it has been asked for.
@@ -121,6 +124,14 @@ impl Store for MemoryStore {
     fn list<'a>(&'a self, folder: &'a str) -> Answer<'a, Vec<String>> {
         let within = |key: &String| Some(key.strip_prefix(folder)?.strip_prefix('/')?.to_owned());
         self.answer(|contents| Ok(contents.objects.keys().filter_map(within).collect()))
+    }
+
+    fn list_in_parts<'a>(&'a self, folder: &'a str, ends: Vec<String>) -> Answer<'a, Vec<String>> {
+        let skipped = self.contents().skipped_by_parts.clone();
+        let is_listed = move |name: &String| {
+            ends.is_empty() || !name.parse().is_ok_and(|slot| skipped.contains(&slot))
+        };
+        Box::pin(self.list(folder).map_ok(|names| names.into_iter().filter(is_listed).collect()))
     }
 }
 

@@ -68,6 +68,24 @@ fn an_archive_that_is_rolled_back_is_filled_again() {
 }
 
 #[test]
+fn a_listing_in_parts_that_skips_entries_stops_no_start() {
+    let mut fleet = fleet(1);
+    (0..950).for_each(|nth| fleet.confirm(revoke(&format!("thief-{nth}"))));
+    let [usual, others @ ..] = [0..0, 1..500, 100..900].map(|skipped| {
+        fleet.store.contents().skipped_by_parts = skipped;
+        fleet.stop_all();
+        let before = fleet.store.contents().round_trips;
+        fleet.start_all();
+        fleet.keeps_out("thief-150");
+        fleet.store.contents().round_trips - before
+    });
+    assert!(
+        others.iter().all(|it| *it < usual + 10),
+        "{others:?} round trips, and {usual} with no gap"
+    );
+}
+
+#[test]
 fn a_lost_archive_gets_no_write_until_it_is_seeded() {
     let mut fleet = fleet(3);
     fleet.store.contents().objects.clear();

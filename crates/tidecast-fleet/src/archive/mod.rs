@@ -310,14 +310,28 @@ impl Archive {
     }
 
     /// It takes one round trip if the archive has no batch, and at most one entry past the `known`.
-    async fn read(&self, Known { slots: known, large }: Known) -> Result<Tail, ArchiveError> {
+    async fn read(&self, known: Known) -> Result<Tail, ArchiveError> {
+        let read = self.read_listed(&known, known.slots).await;
+        let has_gap = match &read {
+            Ok(tail) => tail.entries.last().is_some_and(|(last, _)| *last > tail.unbroken),
+            Err(error) => *error == BadEntry { slot: 1, flaw: Flaw::Missing }.into(),
+        };
+        // A listing in parts can skip entries if the bucket's order is nearly sorted, so only a whole one shows a gap.
+        if has_gap && known.slots > LISTED_TOGETHER as u64 {
+            return self.read_listed(&known, 0).await;
+        }
+        read
+    }
+
+    /// Reads by one listing, in as many parts as the `expected` slots need.
+    async fn read_listed(&self, known: &Known, expected: u64) -> Result<Tail, ArchiveError> {
+        let (known, large) = (known.slots, &known.large);
         let likely = known.saturating_sub(OVERLAP) + 1..=known + 1;
         let likely = likely.filter(|slot| large.iter().all(|it| it.0 != *slot)).map(entry_name);
         let (archive, slots, mut fetched) =
-            try_join3(self.id(), self.slots(known), self.prefetch(likely.collect())).await?;
-        let followed =
-            large.into_iter().filter(|(slot, _)| slots.binary_search(&(slot + 1)).is_ok());
-        fetched.extend(followed.map(|(slot, sealed)| (entry_name(slot), sealed)));
+            try_join3(self.id(), self.slots(expected), self.prefetch(likely.collect())).await?;
+        let followed = large.iter().filter(|(slot, _)| slots.binary_search(&(slot + 1)).is_ok());
+        fetched.extend(followed.map(|(slot, sealed)| (entry_name(*slot), sealed.clone())));
         match slots.first() {
             None => return Err(ArchiveError::Empty),
             Some(1) => {}
