@@ -568,3 +568,5 @@ Each entry says how a bug showed, what caused it, what was tried and what the fi
 | [1309](bug-1309-regressions-of-the-last-fixes-to-updates.md) | What the fixes of bugs 1273 and 1274 broke |
 | [1312](bug-1312-test-killed-a-voter-too-soon.md) | A test killed an old voter before a change of voters had ended |
 | [1520](bug-1520-console-aborted-after-epochs-fell.md) | A console aborted after its fleet's epoch numbers fell |
+| [1460](bug-1460-bucket-that-lists-out-of-order.md) | A bucket that lists out of order stopped a cold start |
+| [1461](bug-1461-search-for-keys-was-slow.md) | The search for keys took many seconds on a word list and on random bytes |

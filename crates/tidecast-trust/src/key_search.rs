@@ -7,7 +7,9 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use aws_lc_rs::encoding::AsBigEndian;
-use aws_lc_rs::signature::{self, Ed25519KeyPair, RsaPublicKeyComponents, UnparsedPublicKey};
+use aws_lc_rs::signature::{
+    self, Ed25519KeyPair, KeyPair, RsaPublicKeyComponents, UnparsedPublicKey,
+};
 use rustls::SignatureScheme::{ECDSA_NISTP256_SHA256, ED25519, RSA_PKCS1_SHA256};
 use rustls::pki_types::PrivateKeyDer;
 use tidecast_wire::token::PublicKey;
@@ -19,7 +21,7 @@ use crate::{FleetDir, authority, key_mark};
 const CHALLENGE: &[u8] = b"tidecast: is this a key of the fleet?";
 
 /// The keys and certificates in the files that it has been shown.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct KeySearch {
     /// The archive key and the seeds of the Ed25519 keys in the publisher's folder.
     own_secrets: BTreeSet<[u8; 32]>,
@@ -27,6 +29,8 @@ pub struct KeySearch {
     with_secret: Option<PathBuf>,
     /// Each signing key's signature of the challenge.
     signatures: BTreeMap<Vec<u8>, PathBuf>,
+    /// The public half of each Ed25519 key.
+    public_halves: BTreeMap<Vec<u8>, PathBuf>,
     /// The public keys of the publisher's fleet, and those in certificates of any fleet.
     certified: BTreeSet<Vec<u8>>,
 }
@@ -60,6 +64,10 @@ impl KeySearch {
             }
             if let Found::Der(der) = found {
                 self.certified.extend(authority::certified_key(der));
+                if let Ok(pair) = Ed25519KeyPair::from_pkcs8_maybe_unchecked(der) {
+                    let public = pair.public_key().as_ref().into();
+                    self.public_halves.entry(public).or_insert_with(|| path.into());
+                }
                 if let Some(signature) = sign(der) {
                     self.signatures.entry(signature).or_insert_with(|| path.into());
                 }
@@ -67,14 +75,23 @@ impl KeySearch {
         });
     }
 
+    /// As if it had gone on to be shown what `next` has been.
+    pub fn followed_by(mut self, next: Self) -> Self {
+        self.with_secret = self.with_secret.or(next.with_secret);
+        self.certified.extend(next.certified);
+        for (own, later) in
+            [(&mut self.signatures, next.signatures), (&mut self.public_halves, next.public_halves)]
+        {
+            later.into_iter().for_each(|(key, path)| _ = own.entry(key).or_insert(path));
+        }
+        self
+    }
+
     /// A file with a key that Tidecast made. One from before 0.5 has no mark, so it must be known to
     /// the publisher's folder, or have its certificate among the files.
     pub fn made_by_tidecast(&self) -> Option<&Path> {
-        let known = Vec::from_iter(self.certified.iter().cloned().map(PublicKey::EdDSA));
-        self.with_secret.as_deref().or_else(|| {
-            let is_known = |signature| known.iter().any(|key| Self::is_by(signature, key));
-            self.signatures().find(|it| is_known(it.0)).map(|it| it.1)
-        })
+        let certified = || self.certified.iter().find_map(|key| self.public_halves.get(key));
+        self.with_secret.as_ref().or_else(certified).map(PathBuf::as_path)
     }
 
     /// A signature by each key, and its file. With one, an edge can say whether the key signs tokens,

@@ -62,12 +62,23 @@ fn in_text(text: &[u8], tell: Tell) {
         body.retain(|it| it.is_ascii_alphanumeric() || "+/".contains(it));
         STANDARD_NO_PAD.decode(body).iter().for_each(|der| tell(Found::Der(der)));
     }
+    in_jwks(text, tell);
+}
+
+/// Every JWK has the word `kty`, and so does much Czech and Polish. No byte is parsed more than four times.
+fn in_jwks(text: &[u8], tell: Tell) {
+    let mut parsed_to = 0;
     for at in find_iter(text, "kty") {
+        if at < parsed_to {
+            continue;
+        }
         let (before, after) =
             (&text[at.saturating_sub(LONGEST)..at], &text[at..text.len().min(at + LONGEST)]);
-        let start = at - before.len() + memchr::memrchr(b'{', before).unwrap_or(0);
-        let end = at + memchr::memchr(b'}', after).unwrap_or(after.len());
+        let start = at - before.len() + memchr::memrchr2(b'{', b'}', before).unwrap_or(0);
+        let end = at + memchr::memchr2(b'{', b'}', after).unwrap_or(after.len());
         from_jwk(&unescaped(&text[start..end])).iter().for_each(|der| tell(Found::Der(der)));
+        // With no brace after it, a key that starts late in this stretch may not have ended.
+        parsed_to = end.min(at + LONGEST / 2);
     }
 }
 

@@ -6,8 +6,6 @@ use lzma_rust2::LzmaReader;
 
 /// Nearly every encoder's first byte of settings, and the largest window that one uses.
 pub const USUAL: [u8; 5] = [0x5d, 0, 0, 0, 0x60];
-/// A false start does not decode from so many bytes.
-const LEAST_BYTES: u64 = 96;
 /// No encoder writes so many zeros in a row. They would decode to many times their length.
 const PADDING: usize = 32;
 
@@ -28,8 +26,8 @@ pub fn may_start(stream: Option<&[u8]>) -> bool {
     matches!(stream, Some([0, ..0x80, ..]))
 }
 
-/// Shows `read` the stream, and leaves `packed` at its end. One with no mark there is read until it fails, which may be
-/// past the start of the next. It then leaves `packed` where it was.
+/// Shows `read` the stream, and leaves `packed` after the last byte that was decoded. One with no mark at its end is
+/// read until it fails.
 pub fn read(
     settings: [u8; 5],
     packed: &mut (impl Read + Seek),
@@ -42,12 +40,8 @@ pub fn read(
     plain.set_defer_errors(true);
     let outcome = read(&mut plain);
     let (input, unused) = plain.into_parts();
-    let length = match (outcome, input.length - unused.len() as u64) {
-        (Ok(()), length) => length,
-        (Err(error), ..LEAST_BYTES) => return Err(error),
-        (Err(_), _) => 0,
-    };
-    packed.seek(io::SeekFrom::Start(start + length)).map(drop)
+    let end = start + input.length - unused.len() as u64;
+    packed.seek(io::SeekFrom::Start(end)).and(outcome)
 }
 
 struct UntilPadding<R> {

@@ -1,12 +1,12 @@
 //! Keeps the private keys of fleets, studios and login services out of what is published.
 
-mod bare_deflate;
 mod lzma;
 mod unpack;
 
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail};
+use rayon::prelude::*;
 use tidecast_edge::admin::Client;
 use tidecast_trust::KeySearch;
 
@@ -39,11 +39,12 @@ fn find(
     client: &Client,
     files: impl IntoIterator<Item = PathBuf>,
 ) -> Result<Option<(PathBuf, &'static str)>> {
-    let mut search = KeySearch::new(&fleet.open()?);
-    for path in files {
-        let read = unpack::search_file(&mut search, &path);
-        read.with_context(|| format!("can't read {}", path.display()))?;
-    }
+    let empty = KeySearch::new(&fleet.open()?);
+    let search_file = |path: PathBuf| {
+        unpack::search_file(&empty, &path).with_context(|| format!("can't read {}", path.display()))
+    };
+    let files = Vec::from_iter(files).into_par_iter().map(search_file);
+    let search = files.try_reduce(|| empty.clone(), |first, next| Ok(first.followed_by(next)))?;
     if let Some(file) = search.made_by_tidecast() {
         return Ok(Some((file.into(), "one of Tidecast's private keys")));
     }

@@ -1,19 +1,26 @@
 //! Reads a file for the search, and whatever is compressed in it.
+//!
+//! The time is linear in the file and in what it unpacks to, since only so many decoders read any one byte.
 
 use std::fs::File;
 use std::io::{self, BufRead, BufReader, Cursor, Read, Seek, SeekFrom};
-use std::ops::Range;
+use std::os::unix::fs::FileExt;
 use std::path::Path;
+use std::sync::LazyLock;
 
+use aho_corasick::{AhoCorasick, Input, MatchKind};
 use deflate64::Deflate64Decoder;
 use flate2::bufread::{DeflateDecoder, GzDecoder, ZlibDecoder};
-use memchr::memmem::find_iter;
+use rayon::prelude::*;
 use sevenz_rust2::{ArchiveReader, Password};
 use tidecast_trust::KeySearch;
 
-use super::{bare_deflate, lzma};
+use super::lzma;
 
 const CHUNK_BYTES: u64 = 1 << 20;
+/// A decoder may read past its stretch of a file, so their number must not grow with the file.
+const STRETCHES: u64 = 16;
+const LEAST_STRETCH: u64 = 16 << 20;
 /// How each form starts. Zlib has a start for each of its levels.
 const MAGICS: [(&[u8], Form); 14] = [
     (b"\x1f\x8b\x08", Form::Gzip),
@@ -32,12 +39,20 @@ const MAGICS: [(&[u8], Form); 14] = [
     (b"\x78\x9c", Form::Zlib),
     (b"\x78\xda", Form::Zlib),
 ];
+static ANY_MAGIC: LazyLock<AhoCorasick> = LazyLock::new(|| {
+    let magics = MAGICS.map(|(magic, _)| magic);
+    AhoCorasick::builder().match_kind(MatchKind::LeftmostFirst).build(magics).expect("they are few")
+});
 /// How many layers of compression are opened.
 const LAYERS: u8 = 3;
 /// So much is searched of something that is compressed inside something compressed.
 const OF_AN_INNER_LAYER: u64 = 1 << 20;
 /// Pixels or samples can repeat a magic number. It is given up after so many false starts in one chunk.
 const FALSE_STARTS: usize = 64;
+/// A decoder that fails after so many bytes may have read a true stream that has no mark at its end.
+const LEAST_BYTES: u64 = 96;
+/// No stream is opened at a byte that so many decoders for its magic number have read, and then failed.
+const FAILED_READS: usize = 8;
 /// The most memory that a 7z archive may ask for, in KiB.
 const SEVEN_ZIP_KIB: usize = 1 << 20;
 /// The largest window of Zstandard. Only as much of it takes memory as has been decoded.
@@ -78,20 +93,67 @@ impl Form {
     }
 }
 
+/// What has come of one magic number's starts in a stream.
+#[derive(Default)]
+struct Tries {
+    /// The end of the last one that was decoded whole.
+    decoded_to: u64,
+    /// How far those that failed have read. They may have read over a true start.
+    failed_at: Vec<u64>,
+    false_starts_in_chunk: usize,
+}
+
+impl Tries {
+    fn allows(&mut self, start: u64) -> bool {
+        self.failed_at.retain(|end| *end > start);
+        start >= self.decoded_to
+            && self.failed_at.len() < FAILED_READS
+            && self.false_starts_in_chunk < FALSE_STARTS
+    }
+
+    fn note(&mut self, start: u64, Opened { length, is_whole }: Opened) {
+        if is_whole {
+            self.decoded_to = start + length;
+        } else {
+            self.failed_at.push(start + length);
+            self.false_starts_in_chunk += usize::from(length < LEAST_BYTES);
+        }
+    }
+}
+
+/// How much a decoder has read, and whether its stream ended well.
+struct Opened {
+    length: u64,
+    is_whole: bool,
+}
+
 /// The file at `path`, or with a `layer` above 0, something that is compressed in it.
 struct Stream<'a> {
     search: &'a mut KeySearch,
     path: &'a Path,
+    file: &'a File,
     layer: u8,
 }
 
-pub fn search_file(search: &mut KeySearch, path: &Path) -> io::Result<()> {
-    Stream { search, path, layer: 0 }.read(&mut File::open(path)?)
+/// The `search`, with what a file holds. Its stretches are read side by side.
+pub fn search_file(search: &KeySearch, path: &Path) -> io::Result<KeySearch> {
+    let file = &File::open(path)?;
+    let length = file.metadata()?.len();
+    let stretch = length.div_ceil(STRETCHES).max(LEAST_STRETCH);
+    let search_stretch = |nth| {
+        let (mut search, start) = (search.clone(), nth * stretch);
+        let mut bytes = Tail { file, start, position: 0 }.take(stretch + KeySearch::LONGEST as u64);
+        Stream { search: &mut search, path, file, layer: 0 }.read(&mut bytes, start)?;
+        Ok(search)
+    };
+    let stretches = (0..length.div_ceil(stretch)).into_par_iter().map(search_stretch);
+    stretches.try_reduce(|| search.clone(), |first, next| Ok(first.followed_by(next)))
 }
 
 impl Stream<'_> {
-    fn read(&mut self, stream: &mut dyn Read) -> io::Result<()> {
-        let (mut bytes, mut offset, mut unpacked) = (Vec::new(), 0, Vec::new());
+    /// Searches the `stream`, which is this one from an offset on.
+    fn read(&mut self, stream: &mut dyn Read, mut offset: u64) -> io::Result<()> {
+        let (mut bytes, mut tries) = (Vec::new(), MAGICS.map(|_| Tries::default()));
         loop {
             // What came before an error is searched too, since a pack may cut a stream short.
             let outcome = (&mut *stream).take(CHUNK_BYTES).read_to_end(&mut bytes);
@@ -99,91 +161,68 @@ impl Stream<'_> {
             let done = bytes.len() - if has_more { KeySearch::LONGEST } else { 0 };
             self.search.note(&bytes, self.path);
             if self.layer < LAYERS {
-                self.unpack_chunk((&bytes, offset), done, &mut unpacked)?;
+                self.unpack_chunk(&bytes, offset, done, &mut tries)?;
             }
             if !has_more {
                 return outcome.map(drop);
             }
             bytes.drain(..done);
             offset += done as u64;
-            unpacked.retain(|(_, range)| range.end > offset);
         }
     }
 
-    /// Opens what starts in the first `done` bytes of a chunk. `unpacked` has what decoders have read already.
+    /// Opens what starts in the first `done` bytes of the chunk at `offset`.
     fn unpack_chunk(
         &mut self,
-        (bytes, offset): (&[u8], u64),
+        bytes: &[u8],
+        offset: u64,
         done: usize,
-        unpacked: &mut Vec<(Form, Range<u64>)>,
+        tries: &mut [Tries; MAGICS.len()],
     ) -> io::Result<()> {
-        for (magic, form) in MAGICS {
-            let starts = find_iter(bytes, magic).take_while(|start| *start < done);
-            self.open_each(form, starts, (bytes, offset), unpacked)?;
-        }
-        let first = (offset == 0).then_some(0).into_iter();
-        self.open_each(Form::UsualLzma { header: 0 }, first, (bytes, offset), unpacked)?;
-        // Whatever has a header is not searched again for the stream behind it.
-        let mut known = Vec::from_iter(unpacked.iter().map(|it| it.1.clone()));
-        known.sort_by_key(|range| range.start);
-        let end = offset + done as u64;
-        let (mut starts, mut from) = (Vec::new(), offset);
-        for range in known.into_iter().chain(Some(end..end)) {
-            let gap = [from, range.start].map(|at| (at.clamp(offset, end) - offset) as usize);
-            let gap = gap[0]..gap[1].max(gap[0]);
-            starts.extend(bare_deflate::starts(bytes, gap.clone()));
-            bare_deflate::small_files(bytes, gap).for_each(|it| self.search.note(&it, self.path));
-            from = from.max(range.end);
-        }
-        // Other bytes can pass for a short stream, so this try must hide no later start.
-        let first = (offset == 0 && starts.first() != Some(&0)).then_some(0).into_iter();
-        self.open_each(Form::BareDeflate, first, (bytes, offset), &mut Vec::new())?;
-        self.open_each(Form::BareDeflate, starts.into_iter(), (bytes, offset), unpacked)
-    }
-
-    fn open_each(
-        &mut self,
-        form: Form,
-        starts: impl Iterator<Item = usize>,
-        (bytes, offset): (&[u8], u64),
-        unpacked: &mut Vec<(Form, Range<u64>)>,
-    ) -> io::Result<()> {
-        let earlier = unpacked.iter().filter(|it| it.0 == form && it.1.start < offset);
-        let (mut until, mut false_starts) = (earlier.map(|it| it.1.end).max().unwrap_or(0), 0);
-        for start in starts {
-            let (head, at) = (&bytes[start..], offset + start as u64);
-            if false_starts == FALSE_STARTS {
-                break;
-            } else if at < until || !form.may_start(head) {
-                continue;
+        // A stream with no header could start at nearly any byte, so only a file's first is tried.
+        if offset == 0 && self.layer == 0 {
+            let forms = [Form::BareDeflate, Form::UsualLzma { header: 0 }];
+            for form in forms.into_iter().filter(|form| form.may_start(bytes)) {
+                self.open(form, bytes, 0)?;
             }
-            let length = match self.layer {
-                0 => self.open(form, head, BufReader::new(Tail::of(File::open(self.path)?, at)?)),
-                _ => self.open(form, head, Cursor::new(head)),
-            };
-            // A false start may have read over a true one.
-            match length {
-                Ok(length) => {
-                    until = at + length;
-                    unpacked.push((form, at..until));
+        }
+        tries.iter_mut().for_each(|tries| tries.false_starts_in_chunk = 0);
+        let mut from = 0;
+        while let Some(found) = ANY_MAGIC.find(Input::new(bytes).range(from..))
+            && found.start() < done
+        {
+            let (head, start) = (&bytes[found.start()..], offset + found.start() as u64);
+            for ((magic, form), tries) in MAGICS.iter().zip(&mut *tries) {
+                if head.starts_with(magic) && form.may_start(head) && tries.allows(start) {
+                    tries.note(start, self.open(*form, head, start)?);
                 }
-                Err(_) => false_starts += 1,
             }
+            from = found.start() + 1;
         }
         Ok(())
     }
 
-    /// Searches what `packed` holds, which begins with `head`. Returns where it ended, if it ended well.
-    fn open(
+    /// Searches what is packed at `start`, which begins with `head`.
+    fn open(&mut self, form: Form, head: &[u8], start: u64) -> io::Result<Opened> {
+        match self.layer {
+            0 => {
+                let rest = BufReader::new(Tail { file: self.file, start, position: 0 });
+                self.open_in(form, head, rest, u64::MAX)
+            }
+            _ => self.open_in(form, head, Cursor::new(head), OF_AN_INNER_LAYER),
+        }
+    }
+
+    fn open_in(
         &mut self,
         form: Form,
         head: &[u8],
         mut packed: impl BufRead + Seek,
-    ) -> io::Result<u64> {
-        let most = if self.layer == 0 { u64::MAX } else { OF_AN_INNER_LAYER };
-        let mut inner = Stream { search: self.search, path: self.path, layer: self.layer + 1 };
-        unpack(form, head, &mut packed, &mut |plain| inner.read(&mut plain.take(most)))?;
-        packed.stream_position()
+        most: u64,
+    ) -> io::Result<Opened> {
+        let mut inner = Stream { search: self.search, layer: self.layer + 1, ..*self };
+        let outcome = unpack(form, head, &mut packed, &mut |it| inner.read(&mut it.take(most), 0));
+        Ok(Opened { length: packed.stream_position()?, is_whole: outcome.is_ok() })
     }
 }
 
@@ -196,7 +235,11 @@ fn unpack(
 ) -> io::Result<()> {
     match form {
         Form::Gzip => read(&mut GzDecoder::new(packed)),
-        Form::Zlib => read(&mut ZlibDecoder::new(packed)),
+        Form::Zlib => read(&mut ZlibDecoder::new(&mut *packed)).or_else(|error| {
+            // Some packs leave out the checksum, and the decoder then keeps back its last bytes.
+            packed.seek(SeekFrom::Start(2))?;
+            read(&mut DeflateDecoder::new(packed)).and(Err(error))
+        }),
         Form::BareDeflate => read(&mut DeflateDecoder::new(packed)),
         Form::Xz => read(&mut lzma_rust2::XzReader::new(packed, false)),
         Form::Bzip2 => read(&mut bzip2::bufread::BzDecoder::new(packed)),
@@ -264,29 +307,31 @@ fn bytes_of<const N: usize>(stream: &mut impl Read) -> io::Result<[u8; N]> {
 }
 
 /// A file from an offset on, as if that were its start.
-struct Tail {
-    file: File,
+struct Tail<'a> {
+    file: &'a File,
     start: u64,
+    position: u64,
 }
 
-impl Tail {
-    fn of(mut file: File, start: u64) -> io::Result<Self> {
-        file.seek(SeekFrom::Start(start)).map(|start| Self { file, start })
-    }
-}
-
-impl Read for Tail {
+impl Read for Tail<'_> {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        self.file.read(buffer)
+        let length = self.file.read_at(buffer, self.start + self.position)?;
+        self.position += length as u64;
+        Ok(length)
     }
 }
 
-impl Seek for Tail {
+impl Seek for Tail<'_> {
     fn seek(&mut self, to: SeekFrom) -> io::Result<u64> {
-        let to = match to {
-            SeekFrom::Start(at) => SeekFrom::Start(self.start.saturating_add(at)),
-            relative => relative,
+        let position = match to {
+            SeekFrom::Start(at) => Some(at),
+            SeekFrom::Current(by) => self.position.checked_add_signed(by),
+            SeekFrom::End(by) => {
+                self.file.metadata()?.len().saturating_sub(self.start).checked_add_signed(by)
+            }
         };
-        Ok(self.file.seek(to)?.saturating_sub(self.start))
+        let in_range = position.filter(|at| self.start.checked_add(*at).is_some());
+        self.position = in_range.ok_or(io::ErrorKind::InvalidInput)?;
+        Ok(self.position)
     }
 }

@@ -3,7 +3,7 @@
 use std::io::{Cursor, Write};
 
 use flate2::Compression;
-use flate2::write::{DeflateEncoder, ZlibEncoder};
+use flate2::write::ZlibEncoder;
 use sevenz_rust2::{ArchiveEntry, ArchiveWriter};
 
 use crate::harness::Workdir;
@@ -35,6 +35,9 @@ fn a_key_that_tidecast_made_is_refused_under_any_name_and_in_any_form() {
         "tar cf build/x ci",
         // It straddles two of the search's reads.
         "(head -c 2097100 /dev/zero; cat ci/admin.key; head -c 99999 /dev/zero) >build/x",
+        // And two stretches that it reads side by side.
+        "truncate -s 16777150 build/x; cat ci/admin.key >>build/x",
+        "truncate -s 16777150 build/x; gzip <ci/admin.key >>build/x",
         "tar cf build/x fleet/archive.key",
         "(printf abc; cat fleet/archive.key; head -c 99999 /dev/zero) >build/x",
         "openssl pkey -in ci/admin.key -outform DER -out der; tar cf build/x der",
@@ -130,31 +133,9 @@ fn a_key_is_found_under_the_largest_window_of_zstandard() {
 }
 
 #[test]
-fn a_key_is_found_in_compressed_data_that_has_no_header() {
-    let (work, _up) = Workdir::with_fleet();
-    let key = std::fs::read(work.path("fleet/admin.key")).unwrap();
-    let numbers = String::from_iter((0..99_999).map(|it| format!("{it}\n"))).into_bytes();
-    for entry in [key.repeat(2), [&numbers[..], &key].concat()] {
-        let mut bare = DeflateEncoder::new(vec![7; 1_048_570], Compression::default());
-        bare.write_all(&entry).unwrap();
-        std::fs::write(work.path("pack"), bare.finish().unwrap()).unwrap();
-        work.refuse("publish --fleet fleet pack --name pack", OURS);
-    }
-}
-
-#[test]
-fn a_key_is_found_in_a_small_bare_stream_and_after_a_stream_with_no_checksum() {
-    let (work, _up) = Workdir::with_fleet();
-    let start = "import base64, random, zlib; pem = open('fleet/admin.key', 'rb').read()";
-    for pack in [
-        "zlib.compress(base64.b64decode(b''.join(pem.splitlines()[1:-1])))[2:-4]",
-        "zlib.compress(len(pem).to_bytes(4, 'little') + pem)[2:-4]",
-        "zlib.compress(random.Random(1).randbytes(1500000))[:-4] + zlib.compress(pem)[:-4]",
-    ] {
-        let script = format!("{start}; open('pack', 'wb').write(bytes(64) + {pack} + bytes(64))");
-        work.tool("python3", &["-c", &script]);
-        work.refuse("publish --fleet fleet pack --name pack --unchecked", OURS);
-    }
+fn a_key_is_found_after_a_stream_with_no_checksum() {
+    let pack = "zlib.compress(random.Random(1).randbytes(1500000))[:-4] + zlib.compress(pem)[:-4]";
+    assert_packs_are_refused("import random, zlib", &[&format!("bytes(64) + {pack} + bytes(64)")]);
 }
 
 #[test]
@@ -223,12 +204,13 @@ fn a_key_is_found_in_deflate64() {
 }
 
 #[test]
-fn a_jwk_is_found_in_a_small_bare_stream() {
-    let start = r#"import base64, json, zlib
+fn a_jwk_is_found_anywhere_in_a_word_list_that_is_full_of_its_mark() {
+    let start = r#"import base64, json
 seed = base64.urlsafe_b64encode(base64.b64decode(pem.splitlines()[1])[-32:]).decode().rstrip('=')
-fixed = zlib.compressobj(wbits=-15, strategy=zlib.Z_FIXED)
-jwk = fixed.compress(json.dumps({'kty': 'OKP', 'crv': 'Ed25519', 'd': seed}).encode()) + fixed.flush()"#;
-    assert_packs_are_refused(start, &["bytes(64) + jwk + bytes(64)"]);
+def among(jwk, words): return ('fakty ' * words + jwk + ' fakty' * 9999).encode()
+in_json, in_yaml = json.dumps({'kty': 'OKP', 'd': seed}), f'kty: OKP\nd: {seed}\n'"#;
+    let packs = ["among(in_json, 1)", "among(in_yaml, 1365)", "among(in_yaml, 2728)"];
+    assert_packs_are_refused(start, &packs);
 }
 
 /// Python that makes `late`, a stream with the fixed codes whose key comes after 5 kB.
@@ -242,7 +224,7 @@ fn a_key_is_found_anywhere_in_a_file_of_bare_deflate() {
     assert_packs_are_refused(LATE_IN_FIXED_CODES, &["late"]);
 }
 
-/// A known issue. Nearly any bytes could start such a stream, so only the last KiB before a key's mark is tried.
+/// A known issue. Nearly any bytes could start such a stream, so only a file's first is tried.
 #[test]
 #[should_panic(expected = "the key was published")]
 fn a_key_is_found_in_any_bare_deflate_inside_a_pack() {
