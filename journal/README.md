@@ -184,6 +184,7 @@ it is. Commit 400fe04 is version 0.1.0. The carousel is whole for the last time 
 | [Fabric's virtual time](fabric-virtual-time.md), [Fabric across hosts](fabric-across-hosts.md) | How does the simulated network stay accurate on busy machines, and on many? |
 | [Lab consoles](lab-consoles.md), [Lab hosts](lab-hosts.md), [Packet checker](packet-checker.md), [The lab on coded channels](lab-on-coded-channels.md) | How does the lab run and check a large crowd? |
 | [Summary consoles](summary-consoles.md), [Hosts set aside](lab-hosts-set-aside.md), [The true morning](true-morning.md) | How does the lab play a true-size morning, and which hosts count? |
+| [Light consoles](light-consoles.md) | How can the lab hold five million real connections? |
 | [Audit](audit.md) | What did an independent checker find? |
 | [Checks side by side](checks-side-by-side.md) | Where did the time of CI go, and what did running its steps at once break? |
 | [Flaky tests](flaky-tests.md) | Why did tests fail by chance? |

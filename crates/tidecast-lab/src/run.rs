@@ -118,7 +118,9 @@ pub fn run(
         .collect();
     let own_consoles: Vec<_> = (0..population.consoles.len() as u32)
         .filter(|&line| fabric.host_of_line(line as usize) == hosts.me)
-        .filter(|&line| population.consoles[line as usize].is_whole)
+        .filter(|&line| {
+            population.consoles[line as usize].kind == tidecast_report::ConsoleKind::Whole
+        })
         .collect();
     let log_bytes =
         if hosts.count() == 1 { LOG_BYTES } else { HOST_LOG_BYTES / (own_edges.len() + 2) };

@@ -111,9 +111,20 @@ impl Reporter {
     }
 
     pub fn is_key_overdue(&self, now: Time, transfer: &Transfer) -> bool {
+        self.key_due(transfer).is_some_and(|due| now > due)
+    }
+
+    /// When it next has something to do, if nothing arrives and nothing changes.
+    #[cfg(feature = "summaries")]
+    pub fn deadline(&self, now: Time, transfer: &Transfer) -> Option<Time> {
+        let overdue = self.key_due(transfer).map(|due| due + Duration::from_millis(1));
+        overdue.into_iter().chain([self.next_report]).filter(|at| *at > now).min()
+    }
+
+    fn key_due(&self, transfer: &Transfer) -> Option<Time> {
         let slot = self.key_slot.filter(|_| self.declared == EPOCH_LENGTH);
         let lead = slot.map_or(KEY_OVERDUE, |it| KEY_OVERDUE.min(it.saturating_sub(SLOT_MARGIN)));
-        transfer.membership.keys_end().is_some_and(|end| now + lead > end)
+        transfer.membership.keys_end().map(|end| end - lead)
     }
 
     /// Sends what is due.

@@ -14,6 +14,20 @@ use tidecast_wire::code::Generation;
 use tidecast_wire::schedule::Schedule;
 use tidecast_wire::time::Time;
 
+/// A *light* console, of which one machine can run hundreds of thousands. Its connection, keys,
+/// passes, tickets and the times of its reports are the library's own. It has no rate control and
+/// counts no rows: bytes are taken to come at its line's rate for as long as it holds the key of a
+/// channel that is being sent, or a relay's ticket.
+#[derive(Clone, Copy, Debug)]
+pub struct Light {
+    /// Its downlink.
+    pub line_bps: u64,
+    /// Whether channels reach its home.
+    pub has_multicast: bool,
+    /// The bytes that it has yet to get.
+    pub lacks: u64,
+}
+
 /// The channel packets that came off a console's line since its last summary.
 #[derive(Debug, Default)]
 pub struct Summary {

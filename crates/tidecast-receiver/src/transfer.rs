@@ -4,6 +4,8 @@ mod choosing;
 mod fetching;
 mod figures;
 mod intake;
+#[cfg(feature = "summaries")]
+mod light;
 mod routing;
 mod steering;
 #[cfg(feature = "summaries")]
@@ -68,6 +70,8 @@ pub(crate) struct Transfer {
     pub last_progress: Time,
     /// When it last needed any packet.
     last_needed: Time,
+    #[cfg(feature = "summaries")]
+    script: Option<Box<light::Script>>,
 }
 
 /// What the application and the connection allow.
@@ -120,6 +124,8 @@ impl Transfer {
             started: now,
             last_progress: now,
             last_needed: now,
+            #[cfg(feature = "summaries")]
+            script: None,
         }
     }
 
@@ -164,6 +170,10 @@ impl Transfer {
         outbox: &mut Outbox,
     ) -> Option<Time> {
         self.membership.watch_keys(now, outbox);
+        #[cfg(feature = "summaries")]
+        if self.script.is_some() {
+            return self.run_script(now, waited, allowed, outbox);
+        }
         // It may have waited for a core with packets unread, or for the kernel to make a join.
         if let Some(absence) = self.next_look.map(|due| now - due).filter(|it| *it > SAMPLE.0)
             && let Some(channel) = self.membership.granted_mut()

@@ -17,7 +17,7 @@ mod seeded;
 pub use checker::Checker;
 pub use monitor::{ConsoleMonitor, Observations};
 pub use object_bytes::ObjectBytes;
-pub use population::Population;
+pub use population::{ConsoleKind, Population};
 pub use record::Record;
 pub use report::Report;
 pub use scenario::{Scenario, ScenarioError};

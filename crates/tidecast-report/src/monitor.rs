@@ -65,6 +65,13 @@ impl ConsoleMonitor {
         self.seen.last_answer_was_refusal = false;
     }
 
+    /// Blocks came without a break for all of this time.
+    pub fn flowed(&mut self, span: Range<Duration>) {
+        self.verified(span.start);
+        self.silent_since = self.silent_since.max(span.end);
+        self.waiting_since = self.waiting_since.max(span.end);
+    }
+
     /// An edge refused the console, and perhaps named a time to retry.
     pub fn refused(&mut self, now: Duration, retry_after: Option<Duration>) {
         self.end_silence(now);

@@ -4,6 +4,7 @@ use std::iter;
 use std::ops::Range;
 use std::time::Duration;
 
+use serde::Serialize;
 use tidecast_fabric::ScaledDrive;
 use tidecast_wire::code::Coding;
 use tidecast_wire::ids::ConsoleId;
@@ -39,10 +40,22 @@ pub struct Console {
     pub arrives: Duration,
     /// The last bytes of its object, which it lacks then.
     pub lacks: u64,
-    /// If not, it is fed summaries.
-    pub is_whole: bool,
+    /// How much of it is real.
+    pub kind: ConsoleKind,
     /// The place in its crowd of an earlier console whose home it shares.
     pub housemate: Option<u32>,
+}
+
+/// How much of a console is real.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "lowercase")]
+pub enum ConsoleKind {
+    /// A process that opens every packet and verifies every byte.
+    Whole,
+    /// A real client with a real connection, which is told of its channel in summaries.
+    Summary,
+    /// A real client with a real connection, keys and tickets, which takes its bytes as read.
+    Light,
 }
 
 impl Population {
@@ -129,7 +142,11 @@ fn draw(scenario: &Scenario, index: usize, crowd: &Crowd) -> Vec<Console> {
             line_bps,
             arrives: crowd.arrive_from.saturating_add(after),
             lacks: size - size.saturating_sub(left.max(1)) / rounds[object] * rounds[object],
-            is_whole: place < crowd.whole,
+            kind: match place {
+                _ if place < crowd.whole => ConsoleKind::Whole,
+                _ if place < crowd.consoles - crowd.light => ConsoleKind::Summary,
+                _ => ConsoleKind::Light,
+            },
             housemate: (crowd.housemates && place / copies % 2 == 1).then(|| place - copies),
         }
     };
@@ -139,8 +156,8 @@ fn draw(scenario: &Scenario, index: usize, crowd: &Crowd) -> Vec<Console> {
             consoles[consoles[place].housemate.map_or(place, |it| it as usize)].line_bps;
     }
     let (whole, rest) = consoles.split_at_mut(crowd.whole as usize);
-    for (whole, twin) in whole.iter().zip(rest) {
-        *twin = Console { place: twin.place, is_whole: false, ..*whole };
+    for (whole, twin) in whole.iter().zip(rest).filter(|it| it.1.kind == ConsoleKind::Summary) {
+        *twin = Console { place: twin.place, kind: twin.kind, ..*whole };
     }
     consoles
 }

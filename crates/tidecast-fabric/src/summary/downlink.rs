@@ -120,6 +120,10 @@ impl FluidDownlink {
         (self.conditions, self.loss.is_losing, self.loss.left) = (conditions, true, 0.0);
     }
 
+    pub fn passes_multicast(&self) -> bool {
+        self.conditions.passes_multicast
+    }
+
     /// Takes in the multicast that has reached the line by `until`.
     pub fn advance(&mut self, until: Nanos, feeds: &[Feed]) {
         if until <= self.clock {

@@ -14,6 +14,8 @@ const SLICES_KEPT: usize = 256;
 /// A flow with this many packets in a slice has stopped once it has none for this many slices.
 const DENSE: u32 = 4;
 const STOPPED: u64 = 8;
+/// Any flow is silent once it has had none for so many. A standby takes over sooner.
+const SILENT: u64 = 60;
 
 #[derive(Default)]
 pub(super) struct Feeds {
@@ -30,6 +32,8 @@ pub(super) struct Feed {
     ring: Vec<Tally>,
     pub last_slice: u64,
     is_dense: bool,
+    /// Whether it has had a packet since it was last found silent.
+    has_flowed: bool,
     pub witness: Bytes,
 }
 
@@ -38,14 +42,27 @@ impl Feed {
     pub fn tally(&self, slice: u64) -> Option<&Tally> {
         self.ring.get(slice as usize % SLICES_KEPT).filter(|tally| tally.slice == slice)
     }
+
+    pub fn is_silent(&self, known_until: Nanos) -> bool {
+        self.last_slice.saturating_add(SILENT) < known_until / SLICE
+    }
 }
 
 impl Feeds {
     /// Counts one more line that needs a flow, and returns the index of its feed.
     pub fn subscribe(&mut self, flow: Flow, link: u32, mail: &mut Vec<ToSwitch>) -> usize {
         let index = *self.index.entry((flow, link)).or_insert_with(|| {
-            let (lines, ring, last_slice, is_dense, witness) = Default::default();
-            self.all.push(Feed { flow, link, lines, ring, last_slice, is_dense, witness });
+            let (lines, ring, last_slice, is_dense, has_flowed, witness) = Default::default();
+            self.all.push(Feed {
+                flow,
+                link,
+                lines,
+                ring,
+                last_slice,
+                is_dense,
+                has_flowed,
+                witness,
+            });
             self.all.len() - 1
         });
         self.all[index].lines += 1;
@@ -96,11 +113,21 @@ impl Feeds {
             kept.lost = kept.lost.saturating_add(tally.lost);
             kept.delay = kept.delay.min(tally.delay);
             feed.is_dense |= kept.arrived >= DENSE;
+            feed.has_flowed = true;
             feed.last_slice = feed.last_slice.max(tally.slice);
             feed.witness.clone_from(&news.witness);
             health.packets += 1;
             health.note_lag(now.saturating_sub(tally.slice.saturating_mul(SLICE)), 1);
         }
+    }
+
+    /// Whether a flow that lines need under `link` has just fallen silent.
+    pub fn take_silenced(&mut self, link: u32, now: Nanos) -> bool {
+        let (mut is_any, now) = (false, self.known_until(now));
+        for feed in self.all.iter_mut().filter(|feed| feed.link == link && feed.is_silent(now)) {
+            is_any |= std::mem::take(&mut feed.has_flowed) && feed.lines > 0;
+        }
+        is_any
     }
 
     /// The links under which a fast flow has just stopped, though lines need it.

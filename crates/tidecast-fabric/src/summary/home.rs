@@ -8,6 +8,7 @@ use super::arrived::{Arrived, time};
 use super::downlink::{Carried, FluidDownlink, Slices};
 use super::feeds::Feeds;
 use super::mail::{Membership, ToSwitch};
+use super::pulse::Pulse;
 use super::tally::SLICE;
 use crate::address::Flow;
 use crate::change::Changes;
@@ -31,6 +32,8 @@ pub(super) struct Home {
     line: u32,
     pub uplink: Uplink,
     downlink: FluidDownlink,
+    /// A light line has this in place of its downlink's flows.
+    pub pulse: Option<Pulse>,
     gateway: Gateway,
     /// When a join or a leave takes effect, the earliest last.
     gateway_timers: Vec<Nanos>,
@@ -49,6 +52,7 @@ impl Home {
             line,
             uplink: Uplink::new(&fabric.topology, line),
             downlink: FluidDownlink::new(&fabric.topology, line, now),
+            pulse: None,
             gateway: Gateway::new(fabric.topology.seed, line),
             gateway_timers: Vec::new(),
             joins: Vec::new(),
@@ -134,6 +138,9 @@ impl Home {
         if self.arriving.is_empty() {
             self.arriving.shrink_to(4);
         }
+        if let Some(pulse) = self.pulse.as_ref().filter(|_| self.downlink.passes_multicast()) {
+            pulse.tell(now, &shared.feeds, &mut each);
+        }
         self.downlink.summarise(now, &shared.feeds.all, &mut each);
         shared.slices = std::mem::replace(&mut self.downlink.slices, own);
         self.downlink.slices.append(&mut shared.slices);
@@ -168,7 +175,11 @@ impl Home {
     /// Tells the downlink and the switch of whatever has changed in what the gateway carries.
     fn follow_gateway(&mut self, Shared { fabric, feeds, to_switch, .. }: &mut Shared) {
         let (carried, flows) = (self.gateway.flows(), &mut self.downlink.flows);
-        let mut added = carried.clone();
+        if let Some(pulse) = &mut self.pulse {
+            let wanted = carried.iter().filter(|it| it.wanted);
+            pulse.follow(wanted.map(|it| it.flow), feeds, to_switch);
+        }
+        let mut added = if self.pulse.is_none() { carried.clone() } else { Vec::new() };
         flows.retain_mut(|flow| {
             let place = added.iter().position(|it| it.flow == feeds.all[flow.feed].flow);
             match place {

@@ -14,6 +14,7 @@ use super::arrived::{Arrived, time};
 use super::feeds::Feeds;
 use super::home::{Home, Shared};
 use super::mail::{LineEvent, Mailbox, ToLines, ToSwitch};
+use super::pulse::{BACKBONE, Pulse};
 use super::tally::SLICE;
 use crate::address::edge_of;
 use crate::change::Changes;
@@ -79,12 +80,24 @@ impl SummaryLines {
             self.switch.wake();
         }
         letters.into_iter().for_each(|letter| self.take(at, letter, &mut wake));
-        let stopped = self.watch.take(at).map(|_| self.shared.feeds.take_stopped(at));
-        if let Some(links) = stopped.filter(|links| !links.is_empty()) {
-            for (place, &line) in self.lines.iter().enumerate() {
-                if links.binary_search(&self.shared.fabric.topology.line(line).0.link).is_ok() {
-                    wake(place, now);
+        if self.watch.take(at).is_none() {
+            return;
+        }
+        let Shared { fabric, feeds, .. } = &mut self.shared;
+        let links = feeds.take_stopped(at);
+        if !feeds.take_silenced(BACKBONE, at) && links.is_empty() {
+            return;
+        }
+        for (place, home) in self.homes.iter().enumerate() {
+            let has_stopped = match home.as_ref().map(|home| &home.pulse) {
+                None => false,
+                Some(Some(pulse)) => pulse.has_stopped(at, feeds),
+                Some(None) => {
+                    links.binary_search(&fabric.topology.line(self.lines[place]).0.link).is_ok()
                 }
+            };
+            if has_stopped {
+                wake(place, now);
             }
         }
     }
@@ -96,6 +109,13 @@ impl SummaryLines {
             home.set_conditions(nanos(now.0), changes, &mut self.shared);
         }
         self.homes[place] = Some(Box::new(home));
+    }
+
+    /// A light console starts on this line. It is told only whether its groups cross the backbone, by
+    /// one [`Arrived::Group`] that ends now if they do, and a witness. They take none of its line.
+    pub fn attach_light(&mut self, place: usize, now: Time) {
+        self.attach(place, now);
+        self.homes[place].iter_mut().for_each(|home| home.pulse = Some(Pulse::default()));
     }
 
     /// The console has gone, and its groups with it.

@@ -10,6 +10,7 @@ mod feeds;
 mod home;
 mod lines;
 mod mail;
+mod pulse;
 mod tally;
 #[cfg(test)]
 mod tests;

@@ -1,6 +1,7 @@
 //! Turns a console's event log into its record.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::time::Duration;
 
 use tidecast_console::TimeSpent;
@@ -55,6 +56,12 @@ impl RecordBuilder {
     /// For a console that tells of no single blocks.
     pub fn delivered(&mut self, bytes: u64) {
         self.record.delivered_bytes = bytes;
+    }
+
+    /// For a light console, which is not woken while bytes come.
+    pub fn flowed(&mut self, span: Range<Time>) {
+        let span = span.start - self.zero..span.end - self.zero;
+        self.monitor.iter_mut().for_each(|monitor| monitor.flowed(span.clone()));
     }
 
     /// What it has, decoded or not.

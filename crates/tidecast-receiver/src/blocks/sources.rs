@@ -5,6 +5,8 @@
 //! no proof, since caches that share a slow origin all do that. So the relay after a failed one is on
 //! *probation*, and if it sends too little, the edge takes over for a while.
 
+#[cfg(feature = "summaries")]
+mod light;
 mod preference;
 
 use std::collections::{BTreeMap, VecDeque};

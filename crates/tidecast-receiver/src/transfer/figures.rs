@@ -18,6 +18,10 @@ use crate::tuning::SILENCE;
 
 impl Transfer {
     pub fn progress(&self) -> Progress {
+        #[cfg(feature = "summaries")]
+        if let Some(script) = &self.script {
+            return script.progress(self);
+        }
         Progress {
             proven_bytes: self.ledger.proven_bytes(),
             received_bytes: self.ledger.received_bytes(),
@@ -30,6 +34,10 @@ impl Transfer {
     }
 
     pub fn measurements(&self, now: Time) -> Measurements {
+        #[cfg(feature = "summaries")]
+        if let Some(script) = &self.script {
+            return script.measurements(now, self);
+        }
         let channel = self.membership.granted();
         let missing = (self.ledger.needed_rows() * ROW_BYTES as u64) >> self.layout.block_log2();
         let heard_until = self.membership.read_delay.heard_until(now);
@@ -55,6 +63,10 @@ impl Transfer {
     }
 
     pub fn path_report(&self) -> PathReport {
+        #[cfg(feature = "summaries")]
+        if let Some(script) = &self.script {
+            return script.path_report(self);
+        }
         let is_on = self.membership.granted().is_some_and(|it| it.joined_bps() > 0.0);
         PathReport {
             held: if is_on { self.rate.layers_on_links() } else { LayerSet::NONE },

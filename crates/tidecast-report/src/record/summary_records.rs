@@ -1,4 +1,4 @@
-//! The records of summary consoles, which must be small: millions of them are gathered after a run.
+//! The records of summary and light consoles, which must be small: millions of them are gathered after a run.
 //!
 //! Each field is rounded, and kept in a column of its own, where it compresses well. Times that a
 //! promise or a stretch rests on are only ever rounded up.
@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::console::{ConsoleRecord, Outcome, Revocation};
 use crate::monitor::Observations;
-use crate::population::Population;
+use crate::population::{ConsoleKind, Population};
 
 /// Counts keep this many leading bits, and so are within 0.4%.
 const KEPT_BITS: u32 = 8;
@@ -25,6 +25,8 @@ const COARSE: Duration = Duration::from_millis(100);
 pub struct SummaryRecords {
     /// User and kernel time of the threads that ran them.
     pub cpu: Duration,
+    /// The part of that which went to light consoles.
+    pub light_cpu: Duration,
     /// The most private memory that their process had.
     pub peak_private_bytes: u64,
     /// From each console's number to the next.
@@ -80,12 +82,15 @@ impl SummaryRecords {
         self.steps.len()
     }
 
-    /// The records, unless a column is short or a console is not a summary console of `population`.
+    /// The records, unless a column is short or a console is missing from `population` or whole there.
     pub(crate) fn unpack(mut self, population: &Population) -> Option<Vec<ConsoleRecord>> {
         let (mut records, mut number) = (Vec::new(), 0_u32);
         for (row, step) in self.steps.into_iter().enumerate() {
             number = number.checked_add(step)?;
-            let console = population.consoles.get(number as usize).filter(|it| !it.is_whole)?;
+            let console = population
+                .consoles
+                .get(number as usize)
+                .filter(|it| it.kind != ConsoleKind::Whole)?;
             let count = |column: usize| self.counts[column].get(row).copied().map(lengthen);
             let (start, mut observations) = (console.arrives, self.observations.get(row)?.clone());
             observations.first_block = observations.first_block.map(|it| start.saturating_add(it));

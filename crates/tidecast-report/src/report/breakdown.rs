@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 
 use serde::Serialize;
 
-use super::row::{ConsoleKind, Row, rank, to_micros};
+use super::row::{Row, rank, to_micros};
+use crate::population::ConsoleKind;
 use crate::record::Outcome;
 
 /// The console library's name for the time that is not above 1.

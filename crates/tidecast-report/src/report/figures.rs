@@ -13,10 +13,11 @@ use super::breakdown::Breakdown;
 use super::hosts::Host;
 use super::merged::Merged;
 use super::others::{Games, Videos, neighbours_keep};
-use super::row::{ConsoleKind, INCOMPLETE_STRETCH, Row, rank, seconds, to_micros};
+use super::row::{INCOMPLETE_STRETCH, Row, rank, seconds, to_micros};
 use super::sums::{
     count, longest, median, peak_at_once, per_second, ratio, sum, timed, unicast_share,
 };
+use crate::population::ConsoleKind;
 use crate::record::{EdgeRecord, Outcome, RelayRecord, Traffic};
 use crate::scenario::{LinkCopy, Scenario};
 
@@ -96,7 +97,7 @@ tables! {
     /// The consoles whose edge was killed, and the rest.
     LostEdge { consoles: u64, stretch: Percentiles, stretch_of_others: Percentiles }
     /// Each kind of console by itself.
-    Kinds { whole: Kind, summary: Kind }
+    Kinds { whole: Kind, summary: Kind, light: Kind }
     /// The consoles of one kind.
     Kind {
         consoles: u64, complete: u64, stretch: Percentiles, unicast_share: f64, evictions: u64,

@@ -45,7 +45,7 @@ impl Report {
                 time_zero_unix_s: self.merged.time_zero,
                 figures: &self.figures,
                 verdict: &self.verdict,
-                not_proved: self.not_proved(),
+                not_proved: &self.not_proved(),
             };
             serde_json::to_writer_pretty(&mut *out, &file)?;
             writeln!(out)

@@ -1,4 +1,4 @@
-//! What a run with summary consoles shows and does not show, in words.
+//! What a run with summary or light consoles shows and does not show, in words.
 
 use super::figures::{Kind, Kinds};
 use super::results::Report;
@@ -14,16 +14,27 @@ const NOT_PROVED: [&str; 4] = [
     "No real router, home gateway or edge's disk took part.",
 ];
 
+/// What light consoles can't show.
+const NOT_PROVED_BY_LIGHT: [&str; 2] = [
+    "Light consoles take their bytes as read while they hold a key or a relay's ticket. They count \
+     in the promises of silence, keys and lockout, and in no figure of stretch or of delivered bytes.",
+    "A light console dials no relay, fetches no hash list, stays on one channel and sees no loss on \
+     its links. So the links' unicast and the loads of edges and relays leave all that out.",
+];
+
 impl Report {
-    /// What the run does not prove, because of its summary consoles.
-    pub fn not_proved(&self) -> &'static [&'static str] {
-        if self.figures.kinds.summary.consoles > 0 { &NOT_PROVED } else { &[] }
+    /// What the run does not prove, because of its summary and light consoles.
+    pub fn not_proved(&self) -> Vec<&'static str> {
+        let Kinds { summary, light, .. } = &self.figures.kinds;
+        let by_summary = NOT_PROVED.into_iter().filter(|_| summary.consoles > 0);
+        by_summary.chain(NOT_PROVED_BY_LIGHT.into_iter().filter(|_| light.consoles > 0)).collect()
     }
 
-    /// How each kind of console fared, with a label, if there were summary consoles.
+    /// How each kind of console fared, with a label, if any were not whole.
     pub(super) fn about_kinds(&self) -> Vec<(&'static str, String)> {
-        let (Kinds { whole, summary }, twins) = (&self.figures.kinds, &self.figures.calibration);
-        if summary.consoles == 0 {
+        let (Kinds { whole, summary, light }, twins) =
+            (&self.figures.kinds, &self.figures.calibration);
+        if summary.consoles + light.consoles == 0 {
             return Vec::new();
         }
         let about = |kind: &Kind| {
@@ -32,6 +43,14 @@ impl Report {
             format!("{complete} of {all} complete, with median stretch {p50} and p99 {p99}")
         };
         let mut lines = vec![("whole", about(whole)), ("summary", about(summary))];
+        if light.consoles > 0 {
+            let [complete, all] = [light.complete, light.consoles].map(grouped);
+            let silence = light.longest_silence_s;
+            lines.push((
+                "light",
+                format!("{complete} of {all} complete, and silent for {silence:.1} s at most"),
+            ));
+        }
         if twins.pairs > 0 {
             let [p50, max] = [twins.gap.p50, twins.gap.max].map(stretch);
             let text = format!(
@@ -40,7 +59,7 @@ impl Report {
             );
             lines.push(("twins", text));
         }
-        lines.extend(self.not_proved().iter().map(|&text| ("unproved", text.to_owned())));
+        lines.extend(self.not_proved().into_iter().map(|text| ("unproved", text.to_owned())));
         lines
     }
 }

@@ -9,7 +9,7 @@ use super::hosts::{Host, Hosts};
 use super::played::PlayedEvents;
 use crate::checker::Findings;
 use crate::population::Population;
-use crate::record::{ConsoleRecord, EdgeRecord, Record, RelayRecord, Traffic};
+use crate::record::{ConsoleRecord, EdgeRecord, Record, RelayRecord, SummaryRecords, Traffic};
 use crate::scenario::{LinkCopy, Scenario, ScenarioError};
 
 /// The most that all of one host's counts come to. Eight times that of 8,000 hosts fits 64 bits.
@@ -50,8 +50,9 @@ pub(super) struct Merged {
     pub relays: BTreeMap<u16, RelayRecord>,
     pub edge_unicast_bytes: u64,
     pub machines: Hosts,
-    /// What the summary consoles took, over all hosts.
+    /// What the summary and light consoles took, over all hosts. They share their memory.
     pub summary_cpu: Duration,
+    pub light_cpu: Duration,
     pub summary_bytes: u64,
     pub played: PlayedEvents,
     pub links: BTreeMap<LinkCopy, Vec<Traffic>>,
@@ -100,7 +101,9 @@ impl Merged {
         if !self.hosts_heard.insert(host) {
             return Err(MergeError::Twice(host));
         }
-        self.summary_cpu = self.summary_cpu.saturating_add(record.summary_consoles.cpu);
+        let SummaryRecords { cpu, light_cpu, .. } = record.summary_consoles;
+        self.summary_cpu = self.summary_cpu.saturating_add(cpu.saturating_sub(light_cpu));
+        self.light_cpu = self.light_cpu.saturating_add(light_cpu);
         self.summary_bytes =
             self.summary_bytes.saturating_add(record.summary_consoles.peak_private_bytes);
         let unpacked = record.summary_consoles.unpack(population);

@@ -22,5 +22,5 @@ pub use breakdown::{Breakdown, TimeAbove};
 pub use figures::*;
 pub use merged::MergeError;
 pub use results::Report;
-pub use row::{ConsoleKind, Row};
+pub use row::Row;
 pub use verdict::{Check, Verdict};

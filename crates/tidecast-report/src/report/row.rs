@@ -10,7 +10,7 @@ use tidecast_wire::ids::{ConsoleId, Name};
 
 use super::merged::Merged;
 use super::played::EventEffects;
-use crate::population::{Console, Population};
+use crate::population::{Console, ConsoleKind, Population};
 use crate::record::{ConsoleRecord, Outcome, Revocation};
 use crate::scenario::{LinkCopy, Scenario};
 
@@ -24,7 +24,7 @@ pub struct Row {
     pub console: ConsoleId,
     /// Its crowd.
     pub crowd: Name,
-    /// Whether it got packets or summaries.
+    /// Whether it got packets, summaries or neither.
     pub kind: ConsoleKind,
     /// What it wanted.
     pub object: Name,
@@ -49,7 +49,7 @@ pub struct Row {
     pub wrong_bytes: u64,
     /// Rows that it took as authentic, and that were not the format's.
     pub bad_rows: u64,
-    /// Its time over its line's. None if it was revoked or killed for good.
+    /// Its time over its line's. None if it was revoked, killed for good or light.
     pub stretch: Option<f64>,
     /// What its line delivered by multicast.
     pub multicast_bytes: u64,
@@ -111,16 +111,6 @@ pub struct Row {
     pub set_aside: bool,
 }
 
-/// How much of a console is real.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
-#[serde(rename_all = "lowercase")]
-pub enum ConsoleKind {
-    /// A process that opens every packet and verifies every byte.
-    Whole,
-    /// A real client with a real connection, which is told of its channel in summaries.
-    Summary,
-}
-
 /// Takes the consoles' records out of `merged`.
 pub(super) fn rows(scenario: &Scenario, population: &Population, merged: &mut Merged) -> Vec<Row> {
     let fleet_down = merged.played.fleet_down(scenario);
@@ -171,7 +161,7 @@ impl Row {
         Self {
             console: console.name(scenario),
             crowd: scenario.crowds[console.crowd].name.clone(),
-            kind: if console.is_whole { ConsoleKind::Whole } else { ConsoleKind::Summary },
+            kind: console.kind,
             object: object.name.clone(),
             link: scenario.name_of(console.under),
             under: console.under,
@@ -184,6 +174,8 @@ impl Row {
             wrong_bytes: record.wrong_bytes,
             bad_rows: record.bad_rows,
             stretch: match outcome {
+                // Its time follows a script, and would only flatter the others.
+                _ if console.kind == ConsoleKind::Light => None,
                 Outcome::Complete => Some((end_s - from_s) / ideal_s),
                 Outcome::Refused | Outcome::Unfinished => Some(INCOMPLETE_STRETCH),
                 Outcome::Revoked | Outcome::Killed => None,

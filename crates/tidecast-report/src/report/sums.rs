@@ -1,6 +1,7 @@
 //! Sums, extremes and medians over consoles' rows.
 
 use super::row::{Row, rank};
+use crate::population::ConsoleKind;
 use crate::record::Outcome;
 
 /// The consoles that count in figures of time.
@@ -22,7 +23,9 @@ pub(super) fn peak_at_once(rows: &[&Row]) -> u64 {
 }
 
 pub(super) fn unicast_share(rows: &[&Row]) -> f64 {
-    ratio(sum(rows, |row| row.unicast_bytes), sum(rows, |row| row.delivered_bytes))
+    // A light console is delivered nothing, so its keys and reports would be a share of others' bytes.
+    let unicast = |row: &Row| if row.kind == ConsoleKind::Light { 0 } else { row.unicast_bytes };
+    ratio(sum(rows, unicast), sum(rows, |row| row.delivered_bytes))
 }
 
 /// Over the consoles that have a record.

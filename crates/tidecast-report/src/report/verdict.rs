@@ -4,7 +4,8 @@ use serde::Serialize;
 
 use super::figures::Figures;
 use super::merged::Merged;
-use super::row::{ConsoleKind, Row};
+use super::row::Row;
+use crate::population::ConsoleKind;
 use crate::scenario::{Bounds, EdgeChoice, Scenario, Target};
 
 const MAX_LOCKOUT_S: f64 = 30.0;

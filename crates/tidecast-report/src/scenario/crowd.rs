@@ -18,8 +18,10 @@ pub struct Crowd {
     pub under: Copies,
     /// How many.
     pub consoles: u32,
-    /// How many of them are whole. The rest are fed summaries.
+    /// How many of the first are whole.
     pub whole: u32,
+    /// How many of the last are light. Those between are fed summaries.
+    pub light: u32,
     /// A console whose line needs longer for its object starts part-way, with this long to go.
     pub time_left: Option<Duration>,
     /// An index into the scenario's objects, and how many consoles want that object.

@@ -89,6 +89,7 @@ pub(super) struct CrowdTable {
     pub under: String,
     pub consoles: u32,
     pub whole: Option<u32>,
+    pub light: Option<u32>,
     pub time_left: Option<Span>,
     pub wants: BTreeMap<String, f64>,
     pub arrive: ArriveTable,

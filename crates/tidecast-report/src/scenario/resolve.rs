@@ -251,8 +251,11 @@ fn crowd(table: &CrowdTable, names: &Names<'_>, objects: &[Object]) -> Result<Cr
     ensure(table.line.min.0 <= table.line.max.0, "`line.min` is above `line.max`")?;
     let scale = table.disk.and_then(|disk| disk.scale);
     ensure(scale.is_none_or(|scale| (1.0..=1000.0).contains(&scale)), "`disk.scale` is 1 to 1000")?;
-    let whole = table.whole.unwrap_or(table.consoles);
+    let light = table.light.unwrap_or(0);
+    ensure(light <= table.consoles, "`light` is more than `consoles`")?;
+    let whole = table.whole.unwrap_or(table.consoles - light);
     ensure(whole <= table.consoles, "`whole` is more than `consoles`")?;
+    ensure(whole <= table.consoles - light, "`whole` and `light` add up to more than `consoles`")?;
     ensure(
         whole == table.consoles
             || (line_kind(table)?.can_be_summarised()
@@ -260,11 +263,12 @@ fn crowd(table: &CrowdTable, names: &Names<'_>, objects: &[Object]) -> Result<Cr
                 && !table.repeater
                 && table.disk.is_none()),
         "summary consoles take only `delay`, `loss`, `burst`, `multicast`, `bucket`, `buffer` and the \
-         settings of joins and leaves: put other homes in a crowd without `whole`",
+         settings of joins and leaves: put other homes in a crowd without `whole` or `light`",
     )?;
     ensure(table.time_left.is_none_or(|span| !span.0.is_zero()), "`time_left` must be above 0")?;
     Ok(Crowd {
         whole,
+        light,
         time_left: table.time_left.map(|span| span.0),
         name: table.name.clone(),
         under: names.copies(&table.under)?,

@@ -16,7 +16,10 @@ pub(super) fn resolve(mut table: EventTable, names: &Names<'_>) -> Result<Event,
     ) = (&target, action)
     {
         let (crowd, verb) = (&names.crowds[*crowd], action.name());
-        ensure(crowd.whole == crowd.consoles, format_args!("`{verb}` can't hit summary consoles"))?;
+        ensure(
+            crowd.whole == crowd.consoles,
+            format_args!("`{verb}` can't hit summary consoles or light ones"),
+        )?;
     }
     let hits_pairs =
         matches!(target, Target::Crowd { crowd, .. } if names.crowds[crowd].housemates);

@@ -2,7 +2,9 @@
 
 use tidecast_report::record::{ConsoleRecord, Outcome, Revocation, SummaryRecords};
 use tidecast_report::scenario::{EdgeChoice, Target};
-use tidecast_report::{ConsoleMonitor, ObjectBytes, Population, Record, Report, Scenario, Seeded};
+use tidecast_report::{
+    ConsoleKind, ConsoleMonitor, ObjectBytes, Population, Record, Report, Scenario, Seeded,
+};
 
 use crate::run::*;
 
@@ -91,7 +93,7 @@ fn each_whole_console_has_a_twin_and_only_slow_lines_start_part_way() {
     let scenario = Scenario::parse(&format!("{text}whole = 7\ntime_left = '10m'"), &[]).unwrap();
     let consoles = Population::new(&scenario).consoles;
     for (whole, twin) in consoles[..7].iter().zip(&consoles[7..]) {
-        assert!(whole.is_whole && !twin.is_whole);
+        assert_eq!((whole.kind, twin.kind), (ConsoleKind::Whole, ConsoleKind::Summary));
         assert_eq!((whole.line_bps, whole.under), (twin.line_bps, twin.under));
     }
     for console in consoles {

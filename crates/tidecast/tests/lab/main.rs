@@ -3,6 +3,7 @@
 mod counting;
 mod faults;
 mod harness;
+mod light_consoles;
 mod many_hosts;
 mod one_host;
 mod sharing;

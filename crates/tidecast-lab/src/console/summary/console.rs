@@ -1,13 +1,13 @@
-//! One summary console: the library's `Client`, with a model in place of its storage and decoder.
+//! One summary or light console: the library's `Client`, with a model in place of its storage and decoder.
 
 use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::time::Duration;
 
 use tidecast_fabric::{Arrived, PacketCount, SummaryLines};
-use tidecast_receiver::summary::{GroupCount, Slice, Summary};
+use tidecast_receiver::summary::{GroupCount, Light, Slice, Summary};
 use tidecast_receiver::{Client, Config, Decoded, Event, Holdings, Output};
-use tidecast_report::{Population, Scenario};
+use tidecast_report::{ConsoleKind, Population, Scenario};
 use tidecast_trust::{FLEET_SERVER_NAME, TokenIssuer};
 use tidecast_wire::block_set::BlockSet;
 use tidecast_wire::code::{Coding, Generation, MAX_COLUMNS, ROW_BYTES};
@@ -43,6 +43,8 @@ pub(super) struct SummaryConsole {
     /// Its line's place among its thread's.
     place: usize,
     client: Client,
+    /// What it starts with, if it is light.
+    light: Option<Light>,
     has_returned: bool,
     has_opened: bool,
     /// The bytes that it started with.
@@ -76,6 +78,11 @@ impl SummaryConsole {
             builder,
             place,
             client: Client::new(now, config),
+            light: (console.kind == ConsoleKind::Light).then(|| Light {
+                line_bps: console.line_bps,
+                has_multicast: setup.scenario.crowds[console.crowd].line_kind.multicast,
+                lacks: console.lacks,
+            }),
             has_returned: false,
             has_opened: false,
             held: object.size - console.lacks,
@@ -84,6 +91,10 @@ impl SummaryConsole {
             decodes: VecDeque::new(),
             eavesdropper: Eavesdropper::default(),
         }
+    }
+
+    pub fn is_light(&self) -> bool {
+        self.light.is_some()
     }
 
     pub fn is_revoked(&self) -> bool {
@@ -131,7 +142,11 @@ impl SummaryConsole {
             self.decodes.shrink_to_fit();
         }
         let due = [decoded, lines.next_due(self.place, now)].into_iter().flatten();
-        Some(due.fold(self.client.poll_summary(now), Time::min))
+        let own = match self.light {
+            Some(_) => self.client.poll_light(now),
+            None => self.client.poll_summary(now),
+        };
+        Some(due.fold(own, Time::min))
     }
 
     fn has_ended(&self) -> bool {
@@ -165,7 +180,15 @@ impl SummaryConsole {
             Arrived::Witness(packet) => summary.witness.extend_from_slice(packet),
             Arrived::UnknownFrom(time) => summary.unknown_from = Some(time),
         });
-        self.client.handle_summary(summary);
+        if !self.is_light() {
+            return self.client.handle_summary(summary);
+        }
+        if let Some(span) = self.client.handle_pulse(now, summary) {
+            self.builder.flowed(span.clone());
+            while let Some(output) = self.client.poll_output() {
+                self.obey(span.end, output, lines);
+            }
+        }
     }
 
     fn obey(&mut self, now: Time, output: Output, lines: &mut SummaryLines) {
@@ -174,6 +197,9 @@ impl SummaryConsole {
                 lines.set_sources(self.place, now, group.ip(), Some(&sources))
             }
             Output::Leave(group) => lines.set_sources(self.place, now, group.ip(), None),
+            Output::Opened(layout) if let Some(light) = self.light => {
+                self.client.resume_light(&layout, light)
+            }
             Output::Opened(layout) => {
                 let coding = Coding::new(&layout);
                 let whole = Duration::from_secs_f64(layout.length() as f64 / DECODING_SPEED);
@@ -192,7 +218,9 @@ impl SummaryConsole {
             Output::Event(Event::Progress(_)) if !self.has_opened => self.has_opened = true,
             Output::Event(Event::Progress(progress)) => {
                 self.builder.add(now, LogEntry::Received(progress.received_bytes));
-                self.builder.delivered(progress.proven_bytes.saturating_sub(self.held));
+                if !self.is_light() {
+                    self.builder.delivered(progress.proven_bytes.saturating_sub(self.held));
+                }
             }
             Output::Event(Event::Refused { retry_after, .. }) => {
                 self.builder.add(now, LogEntry::Refused { retry_after });

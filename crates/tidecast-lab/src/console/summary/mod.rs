@@ -1,4 +1,5 @@
 //! Summary consoles: real clients with real connections, which are told of their channels in counts.
+//! Light consoles, which are told only whether their channels are sent, share their threads.
 //!
 //! They run on threads of the fabric node's process, so that their packets cross no further socket.
 
@@ -25,8 +26,13 @@ use crate::usage::{Memory, cores};
 
 /// Something for a thread to do between two rounds.
 type Job = Box<dyn FnOnce(&mut Runner) + Send>;
-/// A thread's records, and its processor time.
-type Results = (Vec<ConsoleRecord>, Duration);
+
+/// A thread's records, its processor time, and the part of that which went to light consoles.
+struct Results {
+    records: Vec<ConsoleRecord>,
+    cpu: Duration,
+    light_cpu: Duration,
+}
 
 /// This host's summary consoles.
 pub(crate) struct SummaryCrowd {
@@ -94,11 +100,12 @@ impl SummaryCrowd {
     pub fn finish(self, end: Duration, events: &[EventRecord]) -> SummaryRecords {
         self.ask(move |runner| runner.end = Some(end));
         let Some(setup) = self.setup else { return SummaryRecords::default() };
-        let (mut records, mut cpu) = (Vec::new(), Duration::ZERO);
+        let (mut records, mut cpu, mut light_cpu) = (Vec::new(), Duration::ZERO, Duration::ZERO);
         for (_, thread) in self.threads {
-            let (more, used) = thread.join().expect("no console panics");
-            records.extend(more);
-            cpu += used;
+            let results = thread.join().expect("no console panics");
+            records.extend(results.records);
+            cpu += results.cpu;
+            light_cpu += results.light_cpu;
         }
         records.sort_unstable_by_key(|record| record.console);
         for (event, confirmation) in events.iter().filter_map(|it| Some((it, it.confirmation?))) {
@@ -111,7 +118,8 @@ impl SummaryCrowd {
             }
         }
         let mut packed = SummaryRecords::pack(records, &setup.population);
-        (packed.cpu, packed.peak_private_bytes) = (cpu, self.peak_private_bytes);
+        (packed.cpu, packed.light_cpu) = (cpu, light_cpu);
+        packed.peak_private_bytes = self.peak_private_bytes;
         packed
     }
 

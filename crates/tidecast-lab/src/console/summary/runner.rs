@@ -37,6 +37,14 @@ pub(super) struct Runner {
     timers: Timers,
     records: Vec<ConsoleRecord>,
     buffers: Buffers,
+    turns: TurnTimes,
+}
+
+/// How long turns have taken, by which the thread's processor time is divided between the kinds.
+#[derive(Default)]
+struct TurnTimes {
+    all: Duration,
+    light: Duration,
 }
 
 /// When each console's next turn is.
@@ -61,6 +69,7 @@ impl Runner {
             to_come,
             records: Vec::new(),
             buffers: Buffers::default(),
+            turns: TurnTimes::default(),
             setup,
             lines,
         }
@@ -75,11 +84,12 @@ impl Runner {
             while self.take_next_turn(round_ends).is_some() {}
             std::thread::sleep(round_ends - now());
         }
-        let cpu = clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default();
+        let cpu: Duration = clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default();
         for place in 0..self.consoles.len() {
             self.finish(place, self.end.unwrap_or_default());
         }
-        (self.records, cpu)
+        let light_share = self.turns.light.div_duration_f64(self.turns.all.max(ROUND));
+        Results { records: self.records, cpu, light_cpu: cpu.mul_f64(light_share) }
     }
 
     pub fn have_all_ended(&self) -> bool {
@@ -109,10 +119,13 @@ impl Runner {
         let (due, place) = next.filter(|&(due, _)| due <= now && now < round_ends)?;
         if next == arrival {
             self.to_come.pop();
-            self.lines.attach(place, now);
             let number = self.lines.lines()[place];
-            self.consoles[place] =
-                Some(SummaryConsole::start(&self.setup, (number, place), zero, now).into());
+            let console = SummaryConsole::start(&self.setup, (number, place), zero, now);
+            match console.is_light() {
+                true => self.lines.attach_light(place, now),
+                false => self.lines.attach(place, now),
+            }
+            self.consoles[place] = Some(console.into());
             self.progress.started += 1;
         }
         self.timers.due[place] = None;
@@ -120,6 +133,9 @@ impl Runner {
         self.lines.note_lag(now - due);
         let before = (console.builder.is_member(), console.builder.received_bytes());
         let next_turn = console.take_turn(now, &mut self.lines, &mut self.buffers);
+        let took = tidecast_net::now() - now;
+        self.turns.all += took;
+        self.turns.light += if console.is_light() { took } else { Duration::ZERO };
         let Progress { members, delivered_bytes, .. } = &mut self.progress;
         *members = *members + usize::from(console.builder.is_member()) - usize::from(before.0);
         *delivered_bytes = *delivered_bytes + console.builder.received_bytes() - before.1;
@@ -133,10 +149,12 @@ impl Runner {
 
     fn finish(&mut self, place: usize, end: Duration) {
         let Some(console) = self.consoles[place].take() else { return };
+        let is_sampled =
+            !console.is_light() && place.is_multiple_of(self.consoles.len().div_ceil(ACCOUNTS));
         let mut record = console.builder.finish(end, false);
         record.add_line(&self.lines.counters(place));
         self.lines.detach(place, now());
-        if !place.is_multiple_of(self.consoles.len().div_ceil(ACCOUNTS)) {
+        if !is_sampled {
             record.time_spent.clear();
         }
         self.progress.complete += usize::from(record.outcome == Outcome::Complete);

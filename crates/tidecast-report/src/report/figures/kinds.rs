@@ -1,22 +1,26 @@
-//! Whole consoles and summary consoles side by side.
+//! The kinds of console side by side.
 
 use super::{Calibration, Kind, Kinds, Percentiles, Promises};
+use crate::population::ConsoleKind;
 use crate::record::Outcome;
 use crate::report::merged::Merged;
-use crate::report::row::{ConsoleKind, INCOMPLETE_STRETCH, Row, to_micros};
+use crate::report::row::{INCOMPLETE_STRETCH, Row, to_micros};
 use crate::report::sums::{count, peak_at_once, unicast_share};
 use crate::scenario::Scenario;
 
 impl Kinds {
     pub(super) fn new(merged: &Merged, rows: &[Row]) -> Self {
-        let (whole, summary): (Vec<_>, Vec<_>) =
+        let (whole, threaded): (Vec<_>, Vec<_>) =
             rows.iter().partition(|row| row.kind == ConsoleKind::Whole);
+        let (summary, light): (Vec<_>, Vec<_>) =
+            threaded.iter().partition(|row| row.kind == ConsoleKind::Summary);
         let cpu_s = whole.iter().map(|row| row.cpu_s).sum();
         let bytes = whole.iter().map(|row| row.peak_private_bytes).max().unwrap_or(0);
-        let shared_bytes = merged.summary_bytes.checked_div(peak_at_once(&summary)).unwrap_or(0);
+        let shared_bytes = merged.summary_bytes.checked_div(peak_at_once(&threaded)).unwrap_or(0);
         Self {
             whole: Kind::new(merged, &whole, cpu_s, bytes),
             summary: Kind::new(merged, &summary, merged.summary_cpu.as_secs_f64(), shared_bytes),
+            light: Kind::new(merged, &light, merged.light_cpu.as_secs_f64(), shared_bytes),
         }
     }
 }
@@ -34,7 +38,7 @@ impl Kind {
             longest_lockout_s: promises.longest_lockout_s,
             evictions: rows.iter().map(|row| u64::from(row.evictions)).sum(),
             cores_each: if time > 0.0 { cpu_s / time } else { 0.0 },
-            private_bytes,
+            private_bytes: if rows.is_empty() { 0 } else { private_bytes },
         }
     }
 }
