@@ -136,6 +136,7 @@ it is. Commit 400fe04 is version 0.1.0. The carousel is whole for the last time 
 | [Restoring](restoring.md), [Holding](holding.md) | How does a restored fleet keep revoked consoles out? |
 | [History in an archive](history-in-an-archive.md) | How does a fleet tell a rollback from a power cut, and why is its Raft its own? |
 | [Agreeing on a format](agreeing-on-a-format.md) | How does a release add an edit or a field to the history, while edges are upgraded one at a time? |
+| [Snapshots](snapshots.md) | How does an edge learn that its machine was restored or cloned? |
 | [Simulating the fleet](simulating-the-fleet.md) | What did the seeds find, and what became of the old fault tests? |
 | [Waking with stopped clocks](waking-with-stopped-clocks.md) | How long can a paused machine use an old key? |
 | [Archive stores](archive-stores.md) | Where is a fleet's history kept, and what do the commands do about it? |

@@ -22,6 +22,7 @@ mod shard;
 mod title_metrics;
 mod totals;
 mod traffic;
+mod vmclock;
 
 pub use block_cache::BlockCache;
 pub use data_dir::lock as lock_data_dir;

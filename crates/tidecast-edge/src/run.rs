@@ -24,6 +24,7 @@ use crate::https::{HttpsLimits, HttpsServer, tunnels};
 use crate::key_log::KeyLog;
 use crate::sender::{self, ChannelSocket};
 use crate::shard::{self, InFleet, Surroundings};
+use crate::vmclock::{self, Generation};
 use crate::{BlockCache, Fingerprints, Stats, admin, data_dir, metrics, traffic};
 
 /// Connections where the config sets no limit. They take about 6 GB.
@@ -57,6 +58,9 @@ pub enum Error {
     /// It could not open its objects.
     #[error(transparent)]
     Store(#[from] tidecast_store::Error),
+    /// Its memory is from a snapshot of the machine.
+    #[error("this machine was loaded from a snapshot, so the edge must start again")]
+    Restored,
     /// The system would not let it do something.
     #[error("can't {0}: {1}")]
     System(String, io::Error),
@@ -64,6 +68,8 @@ pub enum Error {
 
 /// Runs an edge until SIGTERM, SIGINT or `drain`, and then sends its consoles and channels to
 /// other edges. `ready` is called once, when the edge first serves, votes and has every title.
+///
+/// The process must exit when this fails, as the edge's threads may still be serving.
 pub fn run(
     config: EdgeConfig,
     sockets: &dyn Sockets,
@@ -81,9 +87,30 @@ pub fn run(
         .enable_all()
         .build();
     let runtime = runtime.map_err(cannot("start a runtime"))?;
-    let outcome = runtime.block_on(serve(&config, sockets, ready));
+    let restored = restored();
+    let outcome = runtime.block_on(async {
+        tokio::select! {
+            // It does not drain, since it would serve by its old keys and bans meanwhile.
+            () = restored => Err(Error::Restored),
+            outcome = serve(&config, sockets, ready) => outcome,
+        }
+    });
     runtime.shutdown_background();
     outcome
+}
+
+/// Resolves if the machine is loaded from a snapshot that is taken after this call.
+fn restored() -> impl Future<Output = ()> {
+    let generation = Generation::of(vmclock::DEVICE.as_ref()).unwrap_or_else(|error| {
+        tracing::warn!(%error, "can't read {}, so a restored snapshot may go unnoticed", vmclock::DEVICE);
+        None
+    });
+    async move {
+        match generation {
+            Some(generation) => generation.changed().await,
+            None => std::future::pending().await,
+        }
+    }
 }
 
 async fn serve(
