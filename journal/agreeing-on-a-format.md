@@ -39,3 +39,7 @@ A new kind of refusal is stored as its words while the format is old. 0.6 had a 
 So the four calls that act on entries now carry the format that their command reads, and an edge refuses a command that is too old. Other calls still work, so a ban from an old machine goes through.
 
 From 0.7 on, an edge or a command fails on a local copy that is too new, and leaves it as it is.
+
+## What the simulation found
+
+One seed in five now begins as a fleet of the last release, whose machines are upgraded and put back among the other faults. Its old build is today's node with a lower limit on formats. Of the first 3,000 seeds, 12 showed [bug 1401](bugs/bug-1401-too-old-image-serves-on.md).

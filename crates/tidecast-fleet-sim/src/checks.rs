@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use tidecast_fleet::node::Node;
 use tidecast_fleet::{Chain, Outcome, Place, Position, Standing};
+use tidecast_wire::ids::EdgeId;
 use tidecast_wire::time::Time;
 
 use crate::access::{ALL, Access};
@@ -43,6 +44,9 @@ pub enum Breach {
     /// The confirmed history is not what the studio's commands give, one after another.
     #[error("the studio's commands have no order: {0}")]
     NoOrder(String),
+    /// The history's format rose before one of its edges had been upgraded.
+    #[error("the format has risen, and edge {0} has never been able to read it")]
+    EarlyFormat(EdgeId),
     /// A group ended although most of its members never stopped.
     #[error("a group that could have gone on was replaced")]
     NeedlessStart,

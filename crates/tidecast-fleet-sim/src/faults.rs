@@ -7,12 +7,13 @@ use bytes::Bytes;
 use rand::Rng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use tidecast_fleet::node::{Call, Input};
-use tidecast_fleet::{Chain, Edit};
+use tidecast_fleet::{Chain, Edit, Format};
 use tidecast_wire::ids::EdgeId;
 use tidecast_wire::time::Time;
 
 use crate::cluster::{Cluster, edge};
 use crate::machine::{Disk, Machine};
+use crate::upgrade;
 
 /// No machine is saved and restored in less.
 const YOUNGEST_IMAGE: Duration = Duration::from_secs(10);
@@ -64,6 +65,10 @@ pub enum Fault {
     LostArchive,
     /// An operator seeds another archive, and only some edges' configs get to name it.
     MoveArchive,
+    /// Machines crash, and come back with the new build.
+    Upgrade,
+    /// They come back with the old one, if that can read their disks.
+    Downgrade,
 }
 
 impl Fault {
@@ -240,6 +245,8 @@ impl Episode {
                 Fault::FlakyArchive => cluster.mishaps = 0.0,
                 Fault::FarArchive => cluster.archive_latency = Duration::ZERO,
                 Fault::Crash
+                | Fault::Upgrade
+                | Fault::Downgrade
                 | Fault::ContinueWithout
                 | Fault::PowerCut
                 | Fault::EmptyDisks
@@ -295,6 +302,10 @@ fn afflict(fault: Fault, victim: usize, cluster: &mut Cluster, backup: Option<&B
         Fault::ArchiveDown => machine.reaches_archive = false,
         Fault::ReadOnlyArchive => machine.writes_archive = false,
         Fault::Crash | Fault::PowerCut => cluster.stop(victim),
+        Fault::Upgrade | Fault::Downgrade => {
+            machine.reads = if fault == Fault::Upgrade { Format::NEWEST } else { upgrade::OLD };
+            cluster.stop(victim);
+        }
         Fault::EmptyDisks | Fault::OldDisks => {
             cluster.stop(victim);
             let old = image.filter(|_| fault == Fault::OldDisks);

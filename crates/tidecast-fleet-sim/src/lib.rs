@@ -15,6 +15,7 @@ mod operator;
 mod store;
 mod studio;
 mod trial;
+mod upgrade;
 
 pub use access::Access;
 pub use checks::Breach;

@@ -47,7 +47,12 @@ impl Limits {
         if !fault.harms_disks() && !fault.harms_archive() {
             let stops = matches!(
                 fault,
-                Fault::Crash | Fault::Pause | Fault::Suspend | Fault::StoppedClocks
+                Fault::Crash
+                    | Fault::Upgrade
+                    | Fault::Downgrade
+                    | Fault::Pause
+                    | Fault::Suspend
+                    | Fault::StoppedClocks
             );
             return self.witness.is_none_or(|it| !(stops && victims.contains(&it)));
         }

@@ -15,13 +15,23 @@ pub struct Mix {
     pub kind: Kind,
     /// How many edges the fleet starts with.
     pub edges: usize,
-    /// The faults. One that is listed twice is drawn twice as often.
+    /// The faults. One that is listed twice is drawn twice as often. With [`Upgrade`], the fleet begins at the last release.
     pub faults: Vec<Fault>,
 }
 
 impl Mix {
-    /// Most seeds leave most faults out, since a rare breach needs a few of them to meet undisturbed.
+    /// That of a sweep, in which one seed in five upgrades a fleet of the last release.
     pub fn of(seed: u64) -> Self {
+        let mut mix = Self::of_one_release(seed);
+        if seed.is_multiple_of(5) && mix.kind != Kind::Gentle {
+            let times = 2 + mix.faults.len() / 4;
+            mix.faults.extend(std::iter::repeat_n(Upgrade, times).chain([Downgrade]));
+        }
+        mix
+    }
+
+    /// Most seeds leave most faults out, since a rare breach needs a few of them to meet undisturbed.
+    pub fn of_one_release(seed: u64) -> Self {
         use Kind::*;
         let mut rng = SmallRng::seed_from_u64(!seed);
         let kinds = [

@@ -7,7 +7,7 @@ use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use tidecast_fleet::node::{Rule, TICK};
-use tidecast_fleet::{Edge, Edit, Genesis, Members, Standing};
+use tidecast_fleet::{Edge, Edit, Format, Genesis, Members, Standing};
 use tidecast_wire::time::Time;
 
 use crate::access::{first_titles, first_token_keys};
@@ -19,6 +19,7 @@ use crate::mix::{Kind, Mix};
 use crate::operator::Operators;
 use crate::studio::Studio;
 use crate::studio::titles::first_names;
+use crate::upgrade::{self, Upgrade};
 
 /// The chance of a backup in each tick.
 const BACKUP_RATE: f64 = 0.005;
@@ -41,6 +42,8 @@ pub struct Tally {
     pub epochs: u64,
     /// Runs whose archive was harmed, and had to be seeded again at the end.
     pub seeded: u64,
+    /// Runs whose format rose while faults were being played.
+    pub raised: u64,
     /// Runs in which the healed fleet took over 10 s to serve on every edge.
     pub slow: u64,
 }
@@ -53,6 +56,7 @@ impl AddAssign for Tally {
         self.modelled += other.modelled;
         self.epochs += other.epochs;
         self.seeded += other.seeded;
+        self.raised += other.raised;
         self.slow += other.slow;
     }
 }
@@ -64,6 +68,7 @@ struct Trial {
     studio: Studio,
     checks: Checks,
     limits: Limits,
+    upgrade: Option<Upgrade>,
     tally: Tally,
     /// Whether the whole fleet has been copied with its memory, unnoticed.
     has_copies: bool,
@@ -80,6 +85,9 @@ pub fn run(seed: u64, mix: &Mix, broken: Option<Rule>) -> Result<Tally, Breach> 
     let first_group = trial.cluster.status(0).group;
     trial.play_faults(&mix.faults)?;
     trial.heal()?;
+    if trial.upgrade.is_some() {
+        trial.wait_until(is_in_newest_format)?;
+    }
     if trial.kind == Kind::Gentle && trial.cluster.status(0).group != first_group {
         return Err(Breach::NeedlessStart);
     }
@@ -89,12 +97,18 @@ pub fn run(seed: u64, mix: &Mix, broken: Option<Rule>) -> Result<Tally, Breach> 
     Ok(Tally { confirmed, unconfirmed, epochs, modelled: trial.studio.checked, ..trial.tally })
 }
 
+fn is_in_newest_format(cluster: &Cluster) -> bool {
+    cluster.leader().is_some_and(|leader| cluster.status(leader).format == Format::NEWEST)
+}
+
 impl Trial {
     fn new(seed: u64, mix: &Mix) -> Self {
         tracing::info!(?mix);
         let (mut rng, kind) = (SmallRng::seed_from_u64(seed), mix.kind);
         let in_site = |id| Edge { site: format!("site-{}", id % 3).parse().ok(), ..edge(id) };
+        let is_old = mix.faults.contains(&Fault::Upgrade);
         let genesis = Genesis {
+            format: if is_old { upgrade::OLD } else { Format::NEWEST },
             members: Members::first((0..mix.edges).map(in_site)),
             titles: first_titles(first_names()),
             token_keys: Some(first_token_keys().into()),
@@ -106,6 +120,7 @@ impl Trial {
         cluster.wall_clock = rng.random_bool(0.7).then_some(Duration::from_secs(1_800_000_000));
         Self {
             kind,
+            upgrade: is_old.then(|| Upgrade::begin(&mut cluster)),
             cluster,
             operators: Operators::default(),
             studio: Studio::new(seed),
@@ -185,6 +200,10 @@ impl Trial {
                 cluster.stop(index);
             }
         }
+        if self.upgrade.is_some() {
+            self.tally.raised = u64::from(cluster.archived().state().format == Format::NEWEST);
+            upgrade::finish(cluster);
+        }
         if self.kind == Kind::Gentle {
             cluster.set_archive_up(false);
             // A change of the voters can end only once the archive is back.
@@ -250,6 +269,7 @@ impl Trial {
         self.cluster.run_for(TICK);
         self.operators.step(&mut self.cluster, &mut self.checks);
         self.checks.look(&self.cluster)?;
+        self.upgrade.iter_mut().try_for_each(|upgrade| upgrade.look(&self.cluster))?;
         self.studio.look(&self.cluster, &mut self.checks)
     }
 }

@@ -4,7 +4,7 @@ use tidecast_fleet_sim::{Mix, run};
 
 fn play(seeds: &[u64]) {
     for &seed in seeds {
-        run(seed, &Mix::of(seed), None).unwrap_or_else(|breach| panic!("{breach}"));
+        run(seed, &Mix::of_one_release(seed), None).unwrap_or_else(|breach| panic!("{breach}"));
     }
 }
 
@@ -78,9 +78,12 @@ fn no_image_serves_on_after_its_leaders_have_died() {
     play(&[9080205, 933]);
 }
 
-/// A known issue. `faults/wakes.rs` has its script.
 #[test]
-#[should_panic(expected = "which is open to a console that was said to be locked out")]
 fn no_image_that_was_cut_off_begins_an_epoch_that_a_banned_console_can_open() {
     play(&[4201134020]);
+}
+
+#[test]
+fn no_older_grant_at_a_clone_undoes_a_ban_that_was_in_force() {
+    play(&[5101110011]);
 }

@@ -19,6 +19,7 @@ fn the_first_seeds_break_no_promise() {
         all.confirmed > 1000 && all.unconfirmed > 100 && all.seeded > 0 && all.modelled > 1000,
         "{all:?}"
     );
+    assert!(all.raised > 5, "{all:?}");
 }
 
 #[test]
@@ -82,6 +83,8 @@ planted! {
         ReadTwice, Crashes, 3, [Suspend, Suspend, Crash] => OldKey(..),
     going_on_without_the_folders_entries_loses_a_ban:
         TakeOffers, HarmedDisks, 3, [LostSite] => LostBan(..),
+    a_format_that_rises_at_once_strands_an_edge:
+        WaitForEveryReader, Crashes, 3, [Upgrade] => EarlyFormat(_),
     members_that_outlast_a_rollback_serve_an_old_history:
         RetireAfterJump, HarmedDisks, 3, [Rollback, ArchiveDown] => LostChange(..) | LostBan(..),
 }

@@ -195,7 +195,12 @@ impl Clock {
 
     /// Whether another edge's time is in this edge's future.
     pub fn is_behind(&self, (era, time): (Era, FleetTime), now: Time) -> bool {
-        era == self.era && self.at(now).is_some_and(|own| time > own + MISSED_PAUSE)
+        era == self.era && self.has_yet_to_reach(time, now)
+    }
+
+    /// Whether a time is further ahead than any anchor's error explains.
+    pub fn has_yet_to_reach(&self, time: FleetTime, now: Time) -> bool {
+        self.at(now).is_some_and(|own| time > own + MISSED_PAUSE)
     }
 
     /// Makes a leader's anchor exact, since the others go by it. Otherwise its error would grow until it hid a pause.

@@ -138,6 +138,7 @@ fn only_the_check_of_its_time_stops_an_edge_that_wakes_cut_off() {
         let mut fleet = fleet(3);
         fleet.broken = broken;
         fleet.isolate(&[1]);
+        fleet.machines[1].reaches_archive = false;
         fleet.pause(1);
         fleet.run_for(s(60.0));
         fleet.resume_with_stopped_clock(1, false);

@@ -145,3 +145,16 @@ fn a_fleet_that_is_restored_from_before_its_upgrade_rises_again_with_its_later_b
     fleet.keeps_out("thief");
     assert!(is_in(&fleet, Format::V0_7));
 }
+
+/// To them the archive only seems to be damaged, and a group outlasts that.
+#[test]
+fn images_from_before_an_upgrade_stop_at_the_entry_that_they_cannot_read() {
+    let mut fleet = old_fleet(3);
+    let images = [0, 1, 2].map(|index| fleet.image(index));
+    upgrade(&mut fleet, 0..3);
+    rises(&mut fleet);
+    fleet.confirm(revoke("thief"));
+    (0..3).for_each(|index| fleet.restore(index, &images[index], false));
+    fleet.run_for(s(3.0));
+    fleet.holds_for(30.0, |fleet| (0..3).all(|index| !fleet.serves(index)));
+}

@@ -6,6 +6,7 @@ mod commands;
 mod disks;
 mod formats;
 mod leaders;
+mod lost_bans;
 mod members;
 mod restores;
 mod support;

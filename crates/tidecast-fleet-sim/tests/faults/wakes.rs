@@ -282,9 +282,8 @@ fn edges_with_slow_disks_serve_with_a_grant_that_their_clones_have_confirmed() {
     assert!(!fleet.serves(0) || !fleet.is_revoked(0, "friend"), "it refuses the console");
 }
 
-/// A known issue. The images have read the ban from the archive, but their datagrams bear out their old time.
+/// The images' datagrams bear out their old time, and only the ban's entry shows that it is past.
 #[test]
-#[should_panic(expected = "an image begins an epoch from before the ban")]
 fn images_that_meet_after_a_cut_begin_no_epoch_from_before_a_ban() {
     for seed in 0..20 {
         let mut fleet = fleet_of(seed, (0..2).map(edge));

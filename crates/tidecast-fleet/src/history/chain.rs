@@ -37,7 +37,6 @@ pub struct Chain {
     /// The size of its entries.
     bytes: u64,
     memory: Option<MemoryLimit>,
-    /// The newest format that it takes.
     reads: Format,
 }
 
@@ -86,7 +85,8 @@ impl Chain {
         self.reads = format;
     }
 
-    pub(crate) fn reads(&self) -> Format {
+    /// The newest format that it takes.
+    pub fn reads(&self) -> Format {
         self.reads
     }
 

@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use tidecast_wire::catalogue::Title;
 use tidecast_wire::ids::{ConsoleId, EdgeId, Name};
 use tidecast_wire::network_map::NetworkMap;
+use tidecast_wire::time::FleetTime;
 use tidecast_wire::token::TokenKeys;
 
 use super::edit::Edit;
@@ -122,9 +123,16 @@ pub struct Appendix {
     /// The [embargo](Edit::embargo) of each edit that was refused for want of its title, by its stamp's ID.
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     pub missed: BTreeMap<u64, u64>,
-    /// The time of day of a `Start`, in milliseconds since 1970, if the edges' clocks agreed on it.
+    /// The time of day when it was made, in milliseconds since 1970, if the edges' clocks agreed on it.
+    /// Version 0.6 gave this only for a `Start`.
+    #[serde(rename = "started_at", skip_serializing_if = "Option::is_none")]
+    pub made_at: Option<u64>,
+    /// The fleet's time then. A leader that had lost it gives the time from which it would resume.
     #[serde(skip_serializing_if = "Option::is_none")]
-    pub started_at: Option<u64>,
+    pub fleet_time: Option<FleetTime>,
+    /// The last slot that the commands of all its grants had seen.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub seen: Option<u64>,
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     pub in_force: InForce,
 }

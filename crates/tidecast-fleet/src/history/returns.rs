@@ -32,15 +32,15 @@ impl State {
         Ok([first].into_iter().chain(sequels.into_iter().map(Verdict::Made)).collect())
     }
 
-    /// What is left of a restriction, without what has been undone since `seen`.
+    /// What is left of a restriction, without what has been undone by commands that had seen more than `seen`.
     pub(super) fn reinstate(&self, mut restriction: Edit, seen: u64) -> Result<Edit, Rejection> {
         // What is done to a build is done to its parts.
         let is_undone = |title: &Name, by: fn(LastEdits) -> u64| {
             let mut both = [title.clone()].into_iter().chain(title.owner()).map(Subject::Title);
-            both.any(|it| by(self.guard.last(&it)) > seen)
+            both.any(|it| self.began_after(by(self.guard.last(&it)), seen))
         };
         let is_listed = |title: &Name| self.catalogue.titles.contains_key(title);
-        let is_granted = |subject: &Subject| self.guard.last(subject).grant > seen;
+        let is_granted = |subject: &Subject| self.began_after(self.guard.last(subject).grant, seen);
         let cap = |title: &Name, at: &mut u64| *at = self.due_by_moves(title, seen).min(*at);
         match &mut restriction {
             Edit::Revoke(consoles) => {
@@ -51,7 +51,7 @@ impl State {
                 return Err(Rejection::UnknownTitle(title.clone()));
             }
             Edit::Reschedule(title, at) => cap(title, at),
-            // The entry has the whole map, which an edge of 0.5 can set too.
+            // The entry has the whole map, since no edit only narrows relays.
             Edit::SetNetwork(lost) => {
                 let nothing_left = || Rejection::Overtaken(Subject::Network.to_string());
                 restriction = self.limited_map(lost).ok_or_else(nothing_left)?;
@@ -81,7 +81,11 @@ impl State {
         let build = whole(title);
         let branches = self.catalogue.branches.iter().filter(|(_, branch)| branch.ever_has(&build));
         let moves = branches.filter_map(|it| self.targets.get(&(it.0.clone(), build.clone())));
-        moves.filter(|(slot, _)| *slot > seen).map(|(_, at)| *at).min().unwrap_or(HELD)
+        moves
+            .filter(|(slot, _)| self.began_after(*slot, seen))
+            .map(|(_, at)| *at)
+            .min()
+            .unwrap_or(HELD)
     }
 
     /// A publish, unless its title is up, or has been edited since `seen`. One that has been withdrawn, in its own history

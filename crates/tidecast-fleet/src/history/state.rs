@@ -10,6 +10,7 @@ use tidecast_trust::Revocations;
 use tidecast_wire::catalogue::{Catalogue, Title};
 use tidecast_wire::ids::{EdgeId, Name};
 use tidecast_wire::network_map::NetworkMap;
+use tidecast_wire::time::FleetTime;
 
 use super::edit::Edit;
 use super::embargoes::Embargoes;
@@ -47,6 +48,10 @@ pub struct State {
     /// The highest epoch number that any group has been given.
     pub(crate) reserved: u64,
     pub(super) guard: Guard,
+    /// For each entry with grants, the last slot that all their commands had seen.
+    seen_by_grants: MapS<u64, u64>,
+    /// The fleet's time when the last entry was made, if that says.
+    pub(crate) fleet_time: Option<FleetTime>,
     /// The last that a leader knew of each edge whose memory can't hold a full list of revoked consoles.
     pub(crate) limits: MapS<EdgeId, SpareMemory>,
     /// What branches wait for, whose builds were put off after their moves were set.
@@ -81,7 +86,10 @@ impl State {
     }
 
     pub(super) fn apply(&mut self, place: Place, (body, appendix): (Body, &Appendix)) {
-        self.head = place;
+        (self.head, self.fleet_time) = (place, appendix.fleet_time);
+        if let Some(seen) = appendix.seen {
+            self.note_seen(place.slot, seen);
+        }
         for edit in appendix.repeats.as_ref().map(|it| it.edits(self)).iter().flatten() {
             self.guard.note(edit, place.slot, Some(&self.catalogue));
         }
@@ -119,6 +127,19 @@ impl State {
         for (id, why) in &appendix.shortages {
             self.decide(*id, &Verdict::Refused(Rejection::InWords(why.clone())), place.slot);
         }
+    }
+
+    /// Notes that the command of a grant in this slot had seen the history only up to `seen`. Returns the least so far.
+    pub(crate) fn note_seen(&mut self, slot: u64, seen: u64) -> u64 {
+        let least = self.seen_by_grants.get(&slot).map_or(seen, |earlier| seen.min(*earlier));
+        self.seen_by_grants.insert_cow(slot, least);
+        least
+    }
+
+    /// Whether the grant in a slot is from a command that began after the entry that follows `earlier`. One that
+    /// only landed later, as from a paused edge, was not meant to undo a ban of that time.
+    pub(super) fn began_after(&self, slot: u64, earlier: u64) -> bool {
+        self.seen_by_grants.get(&slot).copied().unwrap_or(slot) > earlier
     }
 
     pub(crate) fn decide(&mut self, id: u64, verdict: &Verdict, slot: u64) {

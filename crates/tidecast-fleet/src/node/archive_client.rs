@@ -13,8 +13,10 @@ use super::state::Node;
 use super::state::archive_client::Purpose;
 use super::state::member::Member;
 use crate::archive::{ArchiveError, ArchiveRequest, Found, Job, Known};
+use crate::history::chain::BadEntry;
 use crate::history::entry::{ArchiveId, Place};
 use crate::history::roster::MAX_VOTERS;
+use crate::history::seal::Flaw;
 
 /// How often an edge with no leader reads the archive. A founder's wait for absent edges fits between two reads.
 const READ_EVERY: Duration = Duration::from_secs(2);
@@ -138,6 +140,9 @@ impl Node {
             Err(error) => {
                 if last.as_ref().is_none_or(|(_, last)| is_news(last, &error)) {
                     tracing::warn!("{error}");
+                }
+                if let ArchiveError::Entry(BadEntry { flaw: Flaw::TooNew(_), .. }) = error {
+                    self.stop_as_too_old();
                 }
                 let is_bad_entry = matches!(error, ArchiveError::Entry(_));
                 self.archive.retry_at = now + if is_bad_entry { RETRY_BAD_ENTRY } else { RETRY };

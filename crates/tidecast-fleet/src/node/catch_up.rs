@@ -55,6 +55,7 @@ impl Node {
         self.unreadable = entries.into_iter().try_for_each(|entry| self.chain.push(entry)).err();
         self.fetched_at = self.fetched_at.filter(|_| self.unreadable.is_some());
         self.review_group(false, host);
+        self.check_time_by_chain(host);
     }
 
     /// Makes the chain hold all that the archive does. Returns false if that takes a read of the whole archive.
@@ -75,6 +76,7 @@ impl Node {
         }
         self.saver.hear_of(tail.archive);
         self.review_group(true, host);
+        self.check_time_by_chain(host);
         Ok(true)
     }
 
@@ -105,6 +107,18 @@ impl Node {
         self.saver.cut(seen.slot, left);
         self.chain = chain;
         Ok(())
+    }
+
+    /// Drops its time if it has read an entry from its own future, as an image of a machine does.
+    ///
+    /// Fleet time never goes back from one era to the next, so the entry's era does not matter.
+    fn check_time_by_chain(&mut self, host: &dyn Host) {
+        let (state, now) = (self.chain.state(), host.now());
+        let is_news = self.member.as_ref().is_some_and(|it| it.applied.head.slot < state.head.slot);
+        let is_ahead = state.fleet_time.is_some_and(|time| self.clock.has_yet_to_reach(time, now));
+        if is_news && is_ahead && !host.breaks(Rule::TimeFromEntries) {
+            self.notice_pause(now);
+        }
     }
 
     /// Acts on a `Start` that the chain may have gained.

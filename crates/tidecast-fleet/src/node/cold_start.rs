@@ -171,8 +171,8 @@ impl Node {
         }
         let start =
             self.start(pledges.into_iter().map(|(edge, (seat, _))| (edge, seat)).collect(), host);
-        let started_at = host.time_of_day().map(|time| time.as_millis() as u64);
-        let appendix = Appendix { started_at, ..Appendix::default() };
+        let made_at = host.time_of_day().map(|time| time.as_millis() as u64);
+        let appendix = Appendix { made_at, ..Appendix::default() };
         let start = self.chain.seal_with(Body::Start(start), appendix, host.random().random());
         let entries = self.chain.after(unbroken).chain([start.clone()]).collect();
         let job = Job::Write { after: self.chain.place(unbroken)?, entries, may_batch: true };

@@ -134,6 +134,8 @@ pub enum Rule {
     TakeOffers,
     /// An edge that no quorum has borne out for 2 s does not trust its time.
     CheckTime,
+    /// Nor does one that has read an entry from its own future.
+    TimeFromEntries,
     /// The history's format rises only once every edge can read the next.
     WaitForEveryReader,
 }

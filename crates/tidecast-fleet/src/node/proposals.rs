@@ -73,7 +73,11 @@ impl Node {
         next.withheld.take_if(|first| opens && Some(*first) == last.withheld);
         next.seats = seats.unwrap_or(next.seats);
         // It is sealed once, so that any leader writes the same bytes to the archive.
-        let appendix = appendix.unwrap_or_default();
+        let appendix = Appendix {
+            made_at: host.time_of_day().map(|time| time.as_millis() as u64),
+            fleet_time: self.clock.at(now).or(last.epochs.last().map(|epoch| epoch.end)),
+            ..appendix.unwrap_or_default()
+        };
         let entry = body.map(|body| self.chain.seal_with(body, appendix, host.random().random()));
         next.head = entry.as_ref().map_or(last.head, |entry| Place::of(last.head.slot + 1, entry));
         self.propose(next, entry, now);
@@ -129,6 +133,9 @@ impl Node {
                     .inspect(|_| appendix.indexes.extend(indexes))
                     .inspect(|_| appendix.lists.extend(rest))
                     .unwrap_or_else(|rejection| vec![self.refusal(rejection)]);
+                if !undoes_no_ban && matches!(decided.first(), Some(Verdict::Made(_))) {
+                    appendix.seen = Some(state.note_seen(state.head.slot + 1, seen));
+                }
                 for (id, verdict) in
                     std::iter::successors(Some(id), |id| Some(next_id(*id))).zip(decided)
                 {

@@ -69,6 +69,14 @@ impl Node {
         (can_all_read || host.breaks(Rule::WaitForEveryReader)).then_some(Body::Format(wanted))
     }
 
+    /// An entry that it can't read may be a ban, so that is no outage of the archive which a group can outlast.
+    pub(super) fn stop_as_too_old(&mut self) {
+        match &mut self.leader {
+            Some(leader) => leader.doubt("the archive has an entry that needs a later build"),
+            None => self.leave(),
+        }
+    }
+
     /// Why the history can't yet hold something in this format.
     pub(super) fn old_format(&self, needed: Format, now: Time) -> OldFormat {
         OldFormat { needed, edges: self.edges_to_upgrade(now) }
