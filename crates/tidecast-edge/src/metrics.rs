@@ -88,8 +88,11 @@ impl Edge {
                 // Prometheus takes a counter that falls for one that has started again from 0.
                 let outcomes = self.stats.settled_outcomes();
                 let mut titles = TitleStatus::gather(&self.fleet, &self.store, &self.stats);
+                let mut credited = self.stats.credited().titles;
                 for title in &mut titles {
-                    title.crowd = self.stats.census.settled_title(&title.name).map(Box::new);
+                    if let Some(own) = credited.remove(&title.name) {
+                        title.crowd.get_or_insert_default().seconds_taken = own.seconds_taken;
+                    }
                     title.completed = outcomes.titles.get(&title.name).copied().unwrap_or(0);
                     title.failed = outcomes.failed_titles.get(&title.name).copied().unwrap_or(0);
                 }

@@ -1,30 +1,29 @@
 //! What an edge has counted stays true after its death, so it gives every other edge a copy.
 
-mod marks;
+pub(crate) mod finished;
+pub(crate) mod finished_file;
 mod sharing;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tidecast_fleet::{Error, Fleet, Service, rpc};
 use tidecast_sender::census::Crowd;
-use tidecast_sender::census::stays::{Mark, StayId};
 use tidecast_sender::links::{DownloadId, Outcomes};
 use tidecast_sender::stats::Stats;
 use tidecast_wire::ids::{EdgeId, Name};
 
-pub(crate) use self::marks::KnownMarks;
 pub(crate) use self::sharing::{recall_absent, share};
 
 const ANSWER_WAIT: Duration = Duration::from_secs(5);
 /// So many titles fit in one message, with the longest names and histograms.
 const TITLES_AT_ONCE: usize = 500;
 const LINKS_AT_ONCE: usize = 2000;
-const STAYS_AT_ONCE: usize = 50_000;
 
-/// One edge's counts, through its restarts.
+/// One edge's counts, through its restarts. Its finished downloads are only those that it counted under 0.6.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Totals {
     pub sent_bytes: u64,
@@ -39,18 +38,24 @@ pub(crate) struct Totals {
     /// Whether it asks instead for the copies of the edges that are down or have left.
     #[serde(default)]
     pub is_of_absent: bool,
-    /// Any stays whose marks it asks for instead.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub stays: Vec<StayId>,
-    /// Set in what the edge's witness gets.
+    /// An offer or a question about the set of finished downloads, in place of all else.
     #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub finished: Option<Bytes>,
+    /// Set by an edge of 0.6, for the first edge that gets each copy.
+    #[serde(default, skip_serializing)]
     pub newest: Option<Newest>,
 }
 
-/// What names the parts of a copy that the one before it lacked.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+/// The answer to [`Totals::finished`].
+#[derive(Serialize, Deserialize)]
+pub(crate) struct SetUpdate {
+    #[serde(default)]
+    pub finished: Option<Bytes>,
+}
+
+/// The reports of completion that are new in a copy.
+#[derive(Clone, Debug, Default, PartialEq, Deserialize)]
 pub(crate) struct Newest {
-    pub marks: Vec<(StayId, Mark)>,
     pub completions: Vec<DownloadId>,
 }
 
@@ -63,12 +68,12 @@ pub(crate) struct TitleTotals {
 }
 
 impl Totals {
-    fn of(stats: &Stats, outcomes: Outcomes, crowds: BTreeMap<Name, Crowd>) -> Self {
-        let figures = stats.snapshot();
+    fn of(stats: &Stats) -> Self {
+        let (figures, outcomes) = (stats.snapshot(), stats.outcomes());
         let (sent_bytes, delivered_bytes) =
             (figures.total_sent_bytes(), figures.total_delivered_bytes());
         let mut all = Self { sent_bytes, delivered_bytes, ..Self::default() };
-        for (name, crowd) in crowds {
+        for (name, crowd) in stats.census.past_of_titles() {
             all.titles.entry(name).or_default().crowd = crowd;
         }
         for (name, count) in outcomes.titles {
@@ -77,15 +82,13 @@ impl Totals {
         for (name, count) in outcomes.failed_titles {
             all.titles.entry(name).or_default().failed = count;
         }
-        all.set_links(outcomes.completed, outcomes.failed);
+        for (name, count) in outcomes.completed {
+            all.links.entry(name).or_default().0 = count;
+        }
+        for (name, count) in outcomes.failed {
+            all.links.entry(name).or_default().1 = count;
+        }
         all
-    }
-
-    fn set_links(&mut self, completed: BTreeMap<Name, u64>, failed: BTreeMap<Name, u64>) {
-        completed
-            .into_iter()
-            .for_each(|(link, count)| self.links.entry(link).or_default().0 = count);
-        failed.into_iter().for_each(|(link, count)| self.links.entry(link).or_default().1 = count);
     }
 
     /// Adds what a copy has beyond these, which are from the edge's disk, to what it had counted before it started.
@@ -162,9 +165,21 @@ async fn tell<T: DeserializeOwned>(fleet: &Fleet, edge: EdgeId, news: &Totals) -
     rpc::receive(&mut receive).await
 }
 
+fn next_after(last: EdgeId, edges: &[EdgeId]) -> Option<EdgeId> {
+    edges.iter().copied().min_by_key(|&edge| (edge <= last, edge))
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn every_edge_that_answers_gets_its_turn() {
+        let edges = [7, 1, 4].map(EdgeId);
+        let turns = std::iter::successors(Some(EdgeId(3)), |&last| next_after(last, &edges));
+        assert_eq!(Vec::from_iter(turns.skip(1).take(4)), [4, 7, 1, 4].map(EdgeId));
+        assert_eq!(next_after(EdgeId(3), &[]), None);
+    }
 
     #[test]
     fn a_disk_that_is_a_second_behind_is_made_up_from_a_copy_and_one_that_is_ahead_stands() {
@@ -176,7 +191,7 @@ mod tests {
         };
         for (saved, copied) in [(3, 5), (5, 3)] {
             let stats = Stats::default();
-            let counted = || Totals::of(&stats, stats.outcomes(), stats.census.past_of_titles());
+            let counted = || Totals::of(&stats);
             counted().make_up_from(with(saved), &stats);
             counted().make_up_from(with(copied), &stats);
             assert_eq!(counted(), with(5));

@@ -445,7 +445,6 @@ impl DownloadState {
     }
 
     pub(crate) fn note_acknowledged(&mut self) {
-        self.reporter.acknowledged();
         self.last_report.iter_mut().for_each(|report| report.is_acknowledged = true);
     }
 
@@ -519,7 +518,7 @@ impl DownloadState {
 
     fn run_transfer(&mut self, now: Time) -> Option<Time> {
         let has_relay = self.sources().is_some_and(|sources| sources.is_independent(now));
-        self.reporter.note_relay(has_relay);
+        self.outbox.reported.relayed |= has_relay;
         let allowed = Allowed {
             multicast: self.settings.multicast,
             hashes: self.settings.hashes,

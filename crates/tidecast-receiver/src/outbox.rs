@@ -10,7 +10,7 @@ use tidecast_wire::code::{Generation, HashList, ReceivedRow};
 use tidecast_wire::frame::Frame;
 use tidecast_wire::key_pass::KeyPass;
 use tidecast_wire::layout::Layout;
-use tidecast_wire::message::{Request, ToEdge};
+use tidecast_wire::message::{Measurements, Reported, Request, ToEdge};
 use tidecast_wire::proof::ProvenBlock;
 use tidecast_wire::refusal::Refusal;
 use tidecast_wire::time::Time;
@@ -88,6 +88,8 @@ pub(crate) struct Outbox {
     waiting: Vec<ToEdge<'static>>,
     pub flush_at: Option<Time>,
     pub connected: bool,
+    /// What its last report said. An edge may have counted that, though no acknowledgement came.
+    pub reported: Reported,
     /// The last edge that it connected to.
     pub edge: Option<IpAddr>,
     pub reveal_channel_keys: bool,
@@ -131,6 +133,11 @@ impl Outbox {
 
     /// Sends a request now, after all that was waiting.
     pub fn send(&mut self, request: Request) {
+        if let Request::Report(Measurements { channel_packets, unicast_bytes, .. }) = request
+            && self.connected
+        {
+            self.reported = Reported { channel_packets, unicast_bytes, ..Reported::default() };
+        }
         self.hold(ToEdge::Own(request));
         self.flush();
     }

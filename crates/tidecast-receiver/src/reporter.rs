@@ -10,7 +10,7 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use tidecast_wire::catalogue::{EPOCH_LENGTH, KEY_LEAD};
 use tidecast_wire::message::{CALM_REPORTS, Measurements, PROMPT_REPORTS, Reported, Request};
-use tidecast_wire::time::{FleetTime, Time};
+use tidecast_wire::time::Time;
 
 use crate::link_news::LinkNews;
 use crate::outbox::Outbox;
@@ -32,12 +32,8 @@ pub(crate) struct Reporter {
     /// Channel packets that had arrived by the last report, and that had been lost.
     packets: (u64, u64),
     told: Option<Measurements>,
-    /// What edges are known to have been told.
-    reported: Reported,
     /// Whether it has had an edge before the present one.
     has_moved: bool,
-    /// The time in its latest edge's offer, and whether that edge was its first.
-    offered: Option<(FleetTime, bool)>,
     next_report: Time,
     /// The end of the keys about which the edge was last checked on.
     nudged_for: Time,
@@ -53,9 +49,7 @@ impl Reporter {
             key_slot: None,
             packets: (0, 0),
             told: None,
-            reported: Reported::default(),
             has_moved: false,
-            offered: None,
             next_report: now,
             nudged_for: now,
             link_news: LinkNews::default(),
@@ -74,34 +68,10 @@ impl Reporter {
         self.has_moved = true;
     }
 
-    /// The edge has acknowledged what was sent.
-    pub fn acknowledged(&mut self) {
-        if let Some(Measurements { channel_packets, unicast_bytes, .. }) = self.told {
-            self.reported = Reported { channel_packets, unicast_bytes, ..Reported::default() };
-        }
-    }
-
-    /// Notes whether a relay serves it now.
-    pub fn note_relay(&mut self, has_relay: bool) {
-        self.reported.relayed |= has_relay;
-    }
-
     /// Answers an offer with where to count from.
-    pub fn tell_of_earlier_edges(
-        &mut self,
-        offered: FleetTime,
-        completions: u8,
-        outbox: &mut Outbox,
-    ) {
-        let (offered, was_first) = self.offered.replace((offered, !self.has_moved)).unzip();
+    pub fn tell_of_earlier_edges(&self, completions: u8, outbox: &mut Outbox) {
         if self.has_moved {
-            let was_first = was_first == Some(true);
-            outbox.send(Request::Moved(Reported {
-                completions,
-                offered,
-                was_first,
-                ..self.reported
-            }));
+            outbox.send(Request::Moved(Reported { completions, is_latest: true, ..outbox.reported }));
         }
     }
 

@@ -4,11 +4,12 @@
 //! send its share of the channels, and any number of [`Server`]s, each of which serves some of its
 //! consoles. They meet in a [`SharedState`].
 //!
-//! The folders build on each other in this order: `base`, `census`, `links`, `channels`, `sessions`, `server`.
+//! The folders build on each other in this order: `base`, `census`, `finished`, `links`, `channels`, `sessions`, `server`.
 
 mod base;
 pub mod census;
 mod channels;
+pub mod finished;
 pub mod links;
 pub mod plan;
 mod server;

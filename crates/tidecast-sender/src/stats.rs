@@ -1,8 +1,9 @@
 //! What an edge counts about itself.
 
-mod copies;
+mod finished;
 
 use std::collections::BTreeMap;
+use std::sync::atomic::AtomicBool;
 use std::sync::{Mutex, MutexGuard};
 use std::time::Duration;
 
@@ -12,15 +13,14 @@ use tidecast_wire::refusal::Refusal;
 use tidecast_wire::time::Time;
 use tidecast_wire::title_id::TitleId;
 
+pub use self::finished::Batch;
 pub use crate::base::admissions::Admissions;
 pub use crate::base::count::Count;
 use crate::base::faults::Faults;
 use crate::base::lock::lock;
-use crate::census::stays::{Arrivals, Mark, StayId};
-use crate::census::{Census, Crowd};
-use crate::links::{
-    DownloadId, LinkStatus, LiveLinks, OutcomeCounter, Outcomes, Relays, SavedOutcomes,
-};
+use crate::census::Census;
+use crate::finished::{Credits, FinishedSet, Intake, Sums};
+use crate::links::{LinkStatus, LiveLinks, OutcomeCounter, Outcomes, Relays, SavedOutcomes};
 
 /// An edge that has been silent for this long no longer holds the fleet to its limit on memory.
 const GONE_AFTER: Duration = Duration::from_secs(30);
@@ -34,21 +34,6 @@ pub enum Kind {
     Counter,
     /// It tells the present.
     Gauge,
-}
-
-/// An edge's counts at one moment, through restarts, with what names their newest parts.
-#[derive(Debug)]
-pub struct News {
-    /// What to pass to [`Stats::note_kept`].
-    pub number: u64,
-    /// It has only the links below which downloads have finished since the last call.
-    pub outcomes: Outcomes,
-    /// The past of each title.
-    pub crowds: BTreeMap<Name, Crowd>,
-    /// The marks that have moved since the last call.
-    pub marks: Vec<(StayId, Mark)>,
-    /// The reports of completion that have come since then.
-    pub completions: Vec<DownloadId>,
 }
 
 macro_rules! stats {
@@ -66,10 +51,10 @@ macro_rules! stats {
             /// For each edge whose memory is limited, as it last said, and when.
             max_revoked: Mutex<BTreeMap<EdgeId, Heard>>,
             outcomes: Mutex<OutcomeCounter>,
-            arrivals: Mutex<Arrivals>,
-            /// How many copies of the counts have been taken, and the last that another edge has.
-            copies_taken: Count,
-            copy_kept: Count,
+            intake: Mutex<Intake>,
+            finished: Mutex<FinishedSet>,
+            credits: Mutex<Credits>,
+            has_old_edges: AtomicBool,
             refusals_by_reason: Mutex<BTreeMap<String, u64>>,
             /// How its own consoles are getting on.
             pub census: Census,
@@ -152,8 +137,6 @@ stats! {
     Counter invitations,
     /// Bytes that this edge's consoles received, by its own unicast and their reports of channels and relays.
     Counter delivered_bytes,
-    /// More such bytes, of consoles that have lately come from other edges, which may have counted them too.
-    Gauge provisional_delivered_bytes,
     /// Bytes of channel packets and unicast that it sent before it last started.
     Gauge earlier_sent_bytes,
     /// Bytes that its consoles received before it last started.
@@ -172,7 +155,8 @@ impl Stats {
         lock(&self.downloads).get(&title).copied().unwrap_or_default()
     }
 
-    /// How downloads have ended, through restarts. A failure is taken back if its console returns.
+    /// The failures, through restarts, and the downloads that finished here under 0.6. A failure is taken back if its
+    /// console returns.
     pub fn outcomes(&self) -> Outcomes {
         self.outcome_counter().total()
     }
@@ -182,9 +166,16 @@ impl Stats {
         self.links.statuses(outcomes, &self.census)
     }
 
-    /// The outcomes since the edge started that can no longer change.
+    /// Each link of its map, with its rate.
+    pub fn link_rates(&self) -> Vec<(Name, u64)> {
+        self.links.rates()
+    }
+
+    /// The outcomes since the edge started that can no longer change, and that count at no other edge.
     pub fn settled_outcomes(&self) -> Outcomes {
-        self.outcome_counter().settled.clone()
+        let Sums { titles, links: completed, .. } = self.credited();
+        let titles = titles.into_iter().map(|(name, it)| (name, it.downloads())).collect();
+        Outcomes { titles, completed, ..self.outcome_counter().settled.clone() }
     }
 
     /// What to keep of them through a restart. `origin` is when the edge's clock began, since 1970.
@@ -234,7 +225,6 @@ impl StatsSnapshot {
 
     /// Bytes that consoles received, through restarts.
     pub fn total_delivered_bytes(&self) -> u64 {
-        let since = self.delivered_bytes.saturating_add(self.provisional_delivered_bytes);
-        self.earlier_delivered_bytes.saturating_add(since)
+        self.earlier_delivered_bytes.saturating_add(self.delivered_bytes)
     }
 }

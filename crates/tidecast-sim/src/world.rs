@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidecast_fabric::{DriveCounters, LineCounters, LinkCounters};
-use tidecast_sender::stats::StatsSnapshot;
+use tidecast_sender::stats::{Stats, StatsSnapshot};
 use tidecast_wire::time::Time;
 
 use crate::check::Checks;
@@ -167,12 +167,7 @@ pub fn run(scenario: &Scenario, trace: bool) -> Result<Outcome, Breach> {
         sealed_twice: world.around.checks.nonces.sealed_twice,
         lasted: world.around.now - START,
         stats: world.edges.iter().flat_map(|edge| &edge.stats).map(|s| s.snapshot()).collect(),
-        counted: world
-            .edges
-            .iter()
-            .flat_map(|edge| &edge.stats)
-            .flat_map(|it| it.outcomes().titles.into_values())
-            .sum(),
+        counted: counted(world.edges.iter().flat_map(|edge| &edge.stats), world.around.now),
         lines,
         backbone,
         links,
@@ -287,4 +282,10 @@ fn in_turn<T>(machines: &mut [T], now: Time) -> impl Iterator<Item = &mut T> {
     let first = (step * 0.618_033_988_749_895).fract() * machines.len() as f64;
     let (later, sooner) = machines.split_at_mut(first as usize);
     sooner.iter_mut().chain(later)
+}
+
+/// The finished downloads in the union of some processes' sets.
+fn counted<'a>(processes: impl Iterator<Item = &'a Arc<Stats>>, now: Time) -> u64 {
+    let records = processes.flat_map(|stats| stats.take_batch(now).records);
+    BTreeSet::from_iter(records.map(|record| record.id)).len() as u64
 }

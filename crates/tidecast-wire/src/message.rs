@@ -217,7 +217,7 @@ pub struct Measurements {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode)]
 #[cbor(map)]
 pub struct Reported {
-    /// The channel packets in the last report that was acknowledged.
+    /// The channel packets in its last report.
     #[n(0)]
     pub channel_packets: u64,
     /// The unicast bytes in that report.
@@ -229,12 +229,9 @@ pub struct Reported {
     /// How often it has reported its completion, with no [`Notice::Counted`] in return.
     #[n(3)]
     pub completions: u8,
-    /// The time in its last edge's offer, by which the fleet finds how far that edge counted.
-    #[n(4)]
-    pub offered: Option<FleetTime>,
-    /// Whether that edge was its first.
-    #[cbor(n(5), default, skip_if = "is_default")]
-    pub was_first: bool,
+    /// Whether it has sent no later report. A console of 0.6 names the last that was acknowledged.
+    #[cbor(n(6), default, skip_if = "is_default")]
+    pub is_latest: bool,
 }
 
 /// What an edge says beyond the draft.

@@ -55,7 +55,6 @@ impl Copies {
                 title.failed += past.failed;
                 title.crowd.get_or_insert_default().add(&past.crowd);
             }
-            title.forecast();
         }
     }
 }

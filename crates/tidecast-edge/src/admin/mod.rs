@@ -4,6 +4,7 @@ mod absent;
 mod certificates;
 mod client;
 mod disk_faults;
+mod finished;
 mod history;
 mod link;
 mod maintenance;

@@ -21,6 +21,7 @@ use tidecast_wire::layout::Layout;
 use tidecast_wire::network_map::NetworkMap;
 use tidecast_wire::token::{Fingerprint, TokenKey, TokenKeys};
 
+use super::finished::Finished;
 use super::{EdgeReport, LinkStatus, RelayStatus, TitleStatus};
 use crate::totals::Totals;
 
@@ -316,6 +317,9 @@ pub(super) struct Report {
     /// The revoked certificates that the edge has on disk, in PEM.
     #[serde(default)]
     pub revoked: String,
+    /// The whole fleet's, which `titles` and `links` leave out.
+    #[serde(default)]
+    pub finished: Finished,
 }
 
 /// How much a [`Report`] says of titles and relays, of which there may be many thousands.

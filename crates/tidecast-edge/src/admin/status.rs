@@ -14,6 +14,7 @@ use tidecast_trust::{FleetDir, Heard};
 use tidecast_wire::ids::{EdgeId, Name};
 use tokio::time::{Instant, timeout_at};
 
+use super::finished::Finished;
 use super::link::{EDGE_WAIT, Link};
 use super::protocol::{Answer, Copies, Detail, Report, Request};
 use super::publish::is_studio;
@@ -81,6 +82,8 @@ pub struct Status {
     pub(super) roster: Roster,
     #[serde(skip)]
     pub(super) heard: Heard,
+    #[serde(skip)]
+    finished: Finished,
 }
 
 /// One edge, as the operator finds it.
@@ -159,7 +162,13 @@ impl Status {
         self.edges.iter().find(|status| status.id == edge)?.report.as_ref()
     }
 
-    pub(super) fn add_totals_of(&mut self, absent: &Copies) {
+    /// Adds what no edge that answered has counted as its own: the totals of the others, and the finished downloads.
+    pub(super) fn complete_totals(&mut self, absent: &Copies) {
+        absent.add_to(&mut self.titles);
+        let missed_bytes = self.finished.add_to_titles(&mut self.titles);
+        self.delivered_bytes = self.delivered_bytes.saturating_add(missed_bytes);
+        self.titles.iter_mut().for_each(TitleStatus::forecast);
+        self.links.iter_mut().for_each(|links| self.finished.add_to_links(links));
         for totals in absent.edges.values() {
             self.sent_bytes = self.sent_bytes.saturating_add(totals.sent_bytes);
             self.delivered_bytes = self.delivered_bytes.saturating_add(totals.delivered_bytes);
@@ -359,8 +368,7 @@ pub(super) async fn gather(fleet: &FleetDir, links: bool, detail: Detail) -> Sta
         Copies::of_absent(fleet.clone(), answering(&replies), roster(&replies).members.removed)
             .await;
     let mut status = assemble(&fleet, &replies, links);
-    status.add_totals_of(&absent);
-    absent.add_to(&mut status.titles);
+    status.complete_totals(&absent);
     status
 }
 
@@ -398,6 +406,7 @@ pub(super) fn assemble(
     });
     let mut status =
         Status { links, heard, roster: roster(replies), ..summarise(edges.collect(), titles) };
+    reports.iter().for_each(|report| status.finished.keep_greater(&report.finished));
     status.warnings.extend(warnings);
     status.add_relays(relays);
     status
@@ -456,7 +465,6 @@ fn add_up(mut lists: Vec<&Vec<TitleStatus>>) -> Vec<TitleStatus> {
     for title in titles.values_mut() {
         title.held_by.sort();
         title.damaged_on.sort();
-        title.forecast();
         // An edge that could not reach the last good copy is wrong.
         title.lost = title.lost && title.sound_on().count() == 0;
     }
@@ -513,6 +521,7 @@ fn summarise(edges: Vec<EdgeStatus>, titles: Vec<TitleStatus>) -> Status {
         links: None,
         roster: Roster::default(),
         heard: Heard::default(),
+        finished: Finished::default(),
     };
     let (waiting_for, warnings) = (status.shortcomings(), status.risks());
     Status { ready: can_serve && waiting_for.is_empty(), waiting_for, warnings, ..status }

@@ -72,8 +72,10 @@ impl Watcher {
         self.roster.apply_to(fleet);
         let mut look = self.ask(fleet).await;
         self.recall_absent(fleet).await;
-        self.absent.add_to(&mut look.titles);
-        look.status.iter_mut().for_each(|status| status.add_totals_of(&self.absent));
+        if let Some(status) = &mut look.status {
+            status.complete_totals(&self.absent);
+            look.titles = std::mem::take(&mut status.titles);
+        }
         self.roster.apply_to(fleet);
         fleet.edges().iter().all(|edge| self.reports.answers.contains_key(&edge.id)).then_some(look)
     }
@@ -105,12 +107,11 @@ impl Watcher {
         self.comparison.keep_up(fleet, &status).await;
         status.add_findings(self.comparison.failure.as_ref(), &old_archives::unsettled(fleet));
         let rates = self.reports.answers.keys().filter_map(|edge| self.sent_bps.get(edge));
-        let titles = std::mem::take(&mut status.titles);
         if status.roster.is_current || !self.roster.is_current {
             self.roster = status.roster.clone();
         }
         let sent_bps = (!is_studio).then(|| rates.sum());
-        Look { is_studio, sent_bps, status: Some(status), ..self.reports.look(titles) }
+        Look { is_studio, sent_bps, status: Some(status), ..self.reports.look() }
     }
 }
 
@@ -166,9 +167,9 @@ impl Poll {
         self.answers.get(&edge)?.as_ref().ok()
     }
 
-    fn look(&self, titles: Vec<TitleStatus>) -> Look {
+    fn look(&self) -> Look {
         let failures = self.answers.values().filter_map(|it| Some(it.as_ref().err()?.to_string()));
         let answering = self.answers.values().flatten().count();
-        Look { titles, answering, failures: failures.collect(), ..Look::default() }
+        Look { answering, failures: failures.collect(), ..Look::default() }
     }
 }

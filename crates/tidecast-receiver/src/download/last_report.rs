@@ -95,9 +95,9 @@ impl DownloadState {
     pub(super) fn hear_when_finished(&mut self, message: ToConsole<'_>) {
         let (Some(report), Message::Own(notice)) = (&mut self.last_report, message) else { return };
         match notice {
-            Notice::Offer(offer) if !self.outbox.connected => {
+            Notice::Offer(_) if !self.outbox.connected => {
                 self.outbox.connected = true;
-                self.reporter.tell_of_earlier_edges(offer.now, report.tries, &mut self.outbox);
+                self.reporter.tell_of_earlier_edges(report.tries, &mut self.outbox);
                 self.outbox.send(Request::Report(report.measured));
                 report.tries = report.tries.saturating_add(1);
             }

@@ -61,7 +61,7 @@ impl DownloadState {
         transfer.membership.keyring.anchor(now, offer.now);
         transfer.take_status(offer.channel_status);
         transfer.membership.reconnected(now, &mut self.outbox);
-        self.reporter.tell_of_earlier_edges(offer.now, 0, &mut self.outbox);
+        self.reporter.tell_of_earlier_edges(0, &mut self.outbox);
         self.reporter.start(now);
         self.stall.start(now);
     }

@@ -1,14 +1,14 @@
 //! One console's part in its title's crowd and its link's.
 
+use std::sync::{Arc, Mutex};
+
 use tidecast_wire::ids::Name;
 use tidecast_wire::layout::Layout;
 use tidecast_wire::message::Measurements;
 
-use super::crowd::{ByRoute, Crowd};
-use super::histogram::Histogram;
-use super::stays::{Bytes, Mark, Routes, StayId};
+use super::crowd::{ByRoute, Bytes, Crowd, Routes};
+use super::histogram::{Histogram, LINK_DIGITS, TITLE_DIGITS};
 use super::table::Census;
-use super::tally::{DIGITS, Provisional, Tallies, Tally};
 use crate::base::lock::lock;
 use crate::base::tuning::SMALL_FETCH_BLOCKS;
 
@@ -19,9 +19,11 @@ const LEAST_SPAN_MS: u64 = 1500;
 
 /// Counts a console for as long as it lives.
 pub(crate) struct Counted {
-    tallies: Tallies,
-    /// Its stay, if the edge's counts are copied to others.
-    stay: Option<StayId>,
+    /// Its title's crowd, and its link's.
+    crowds: [Arc<Mutex<Crowd>>; 2],
+    /// The bytes that it has added to them, and the routes of its first report.
+    added: ByRoute,
+    first_routes: Option<Routes>,
     part: Part,
     /// The report that its rate was last worked out from: its time, channel packets and unicast bytes.
     measured: [u64; 3],
@@ -44,38 +46,42 @@ impl Counted {
     pub fn downloading(census: &Census, title: &Name, link: &Name) -> Self {
         let title = lock(&census.titles).named(title);
         let link = lock(&census.links).named(link);
-        Self { tallies: [title, link], stay: None, part: Part::Unmeasured, measured: [0; 3] }
-    }
-
-    /// Has a mark of this stay go with each copy of the counts.
-    pub fn keep_marks(&mut self, stay: StayId) {
-        self.stay = Some(stay);
-        self.mark(&mut lock(&self.tallies[0]), None);
+        let (added, first_routes) = Default::default();
+        Self { crowds: [title, link], added, first_routes, part: Part::Unmeasured, measured: [0; 3] }
     }
 
     pub fn move_to(&mut self, census: &Census, link: &Name) {
         let part = self.part;
         self.count_as(Part::Unmeasured);
-        self.tallies[1] = lock(&census.links).named(link);
+        self.crowds[1] = lock(&census.links).named(link);
         self.count_as(part);
     }
 
-    /// Counts new bytes, which go up to `mark`.
-    pub fn add(&self, bytes: ByRoute, mark: Bytes) {
-        for (tally, mark) in self.tallies.iter().zip([Some(mark), None]) {
-            let tally = &mut *lock(tally);
-            tally.settled.delivered_bytes.combine(bytes, u64::saturating_add);
-            mark.into_iter().for_each(|mark| self.mark(tally, Some(mark)));
+    /// Counts a report's new bytes.
+    pub fn add(&mut self, bytes: Bytes, routes: Routes) {
+        self.first_routes.get_or_insert(routes);
+        self.added.combine(routes.of(bytes), u64::saturating_add);
+        for crowd in &self.crowds {
+            lock(crowd).delivered_bytes.combine(routes.of(bytes), u64::saturating_add);
         }
     }
 
-    /// The same for bytes that its last edge may have counted.
-    pub fn add_provisionally(&self, bytes: ByRoute, mark: Bytes) -> Provisional {
-        Provisional::new(&self.tallies, (bytes, None), |title| self.mark(title, Some(mark)))
+    /// How many bytes it has been counted for.
+    pub fn added_bytes(&self) -> u64 {
+        self.added.total()
     }
 
-    fn mark(&self, title: &mut Tally, mark: Mark) {
-        title.marks.extend(self.stay.map(|stay| (stay, mark)));
+    /// Splits the totals of its whole download by route. What came before it did is taken to have come as its first
+    /// bytes here.
+    pub fn by_route(&self, (channels, unicast): Bytes) -> ByRoute {
+        let repeater = self.added.repeater.min(channels);
+        let relay = self.added.relay.min(unicast);
+        let channel = self.added.channel.min(channels - repeater);
+        let edge = self.added.edge.min(unicast - relay);
+        let earlier = (channels - repeater - channel, unicast - relay - edge);
+        let mut all = self.first_routes.map(|routes| routes.of(earlier)).unwrap_or_default();
+        all.combine(ByRoute { channel, repeater, relay, edge }, u64::saturating_add);
+        all
     }
 
     /// Takes in what a report says of the present.
@@ -122,18 +128,11 @@ impl Counted {
         }
     }
 
-    /// Counts the time that it took.
-    pub fn complete(&mut self, elapsed_ms: u64) -> Provisional {
-        self.count_as(Part::Unmeasured);
-        let seconds = Some(elapsed_ms.div_ceil(1000));
-        Provisional::new(&self.tallies, (ByRoute::default(), seconds), |_| {})
-    }
-
     /// Replaces its part in each crowd.
     fn count_as(&mut self, part: Part) {
         let before = std::mem::replace(&mut self.part, part);
-        for (tally, digits) in self.tallies.iter().zip(DIGITS) {
-            let crowd = &mut lock(tally).settled;
+        for (crowd, digits) in self.crowds.iter().zip([TITLE_DIGITS, LINK_DIGITS]) {
+            let crowd = &mut *lock(crowd);
             before.apply(crowd, u64::wrapping_sub, |it, value| it.remove(value, digits));
             part.apply(crowd, u64::wrapping_add, |it, value| it.insert(value, digits));
         }

@@ -1,5 +1,6 @@
 //! The figures of a title's consoles, or of a link's.
 
+use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
 use super::histogram::Histogram;
@@ -27,17 +28,39 @@ pub struct Crowd {
 }
 
 /// A figure for each way by which bytes reach a console.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 #[serde(default)]
 pub struct ByRoute {
     /// Multicast.
+    #[n(0)]
     pub channel: u64,
     /// A repeater's copy of the channels.
+    #[n(1)]
     pub repeater: u64,
     /// Unicast from a relay.
+    #[n(2)]
     pub relay: u64,
     /// Unicast from an edge.
+    #[n(3)]
     pub edge: u64,
+}
+
+/// A console's bytes from channels and by unicast.
+pub(crate) type Bytes = (u64, u64);
+
+/// The ways by which a report's bytes came.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Routes {
+    pub is_repeated: bool,
+    pub is_relayed: bool,
+}
+
+impl Routes {
+    pub fn of(self, (channels, unicast): Bytes) -> ByRoute {
+        let repeater = if self.is_repeated { channels } else { 0 };
+        let relay = if self.is_relayed { unicast } else { 0 };
+        ByRoute { channel: channels - repeater, repeater, relay, edge: unicast - relay }
+    }
 }
 
 impl Crowd {
@@ -83,11 +106,11 @@ impl ByRoute {
     }
 
     /// The part that edges know of only from reports, since they count their own unicast as they send it.
-    pub(crate) fn reported(self) -> u64 {
+    pub fn reported(self) -> u64 {
         Self { edge: 0, ..self }.total()
     }
 
-    pub(super) fn combine(&mut self, other: Self, by: impl Fn(u64, u64) -> u64) {
+    pub(crate) fn combine(&mut self, other: Self, by: impl Fn(u64, u64) -> u64) {
         *self = Self {
             channel: by(self.channel, other.channel),
             repeater: by(self.repeater, other.repeater),

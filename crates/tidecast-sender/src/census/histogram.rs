@@ -2,14 +2,22 @@
 
 use std::collections::BTreeMap;
 
+use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
+/// The binary digits of a title's buckets, which makes 16 to each doubling.
+pub(crate) const TITLE_DIGITS: u32 = 5;
+/// Links are many, so theirs have 2 to each.
+pub(super) const LINK_DIGITS: u32 = 2;
+
 /// How many values fall in each of some buckets, which widen with the values.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct Histogram {
     /// The count of each bucket that has any, by the largest value that it takes.
+    #[n(0)]
     pub buckets: BTreeMap<u64, u64>,
     /// The sum of the values.
+    #[n(1)]
     pub sum: u64,
 }
 
@@ -37,7 +45,7 @@ impl Histogram {
     }
 
     /// Counts a value in the bucket whose end is that value, rounded up to so many binary `digits`.
-    pub(super) fn insert(&mut self, value: u64, digits: u32) {
+    pub(crate) fn insert(&mut self, value: u64, digits: u32) {
         *self.buckets.entry(bound(value, digits)).or_default() += 1;
         self.sum = self.sum.wrapping_add(value.min(Self::MAX));
     }
@@ -52,7 +60,8 @@ impl Histogram {
         self.sum = self.sum.wrapping_sub(value.min(Self::MAX));
     }
 
-    pub(super) fn add(&mut self, other: &Self) {
+    /// Adds the values of another.
+    pub fn add(&mut self, other: &Self) {
         for (bound, count) in &other.buckets {
             *self.buckets.entry(*bound).or_default() += count;
         }

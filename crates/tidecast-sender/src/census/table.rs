@@ -7,8 +7,7 @@ use tidecast_wire::ids::Name;
 use tidecast_wire::network_map::NetworkMap;
 
 use super::crowd::Crowd;
-use super::stays::{Mark, StayId};
-use super::tally::Tally;
+use super::histogram::LINK_DIGITS;
 use crate::base::lock::lock;
 
 /// The crowds of one edge, since it started.
@@ -22,19 +21,14 @@ pub struct Census {
 
 #[derive(Debug, Default)]
 pub(super) struct Crowds {
-    by_name: HashMap<Name, Arc<Mutex<Tally>>>,
+    by_name: HashMap<Name, Arc<Mutex<Crowd>>>,
     prune_at: usize,
 }
 
 impl Census {
     /// The consoles of a title, if it has had any.
     pub fn title(&self, name: &Name) -> Option<Crowd> {
-        read(&self.titles, name, Tally::total)
-    }
-
-    /// The same, without the bytes and times that may yet be taken back.
-    pub fn settled_title(&self, name: &Name) -> Option<Crowd> {
-        read(&self.titles, name, |tally| tally.settled.clone())
+        read(&self.titles, name)
     }
 
     /// The past of a title from before the edge started.
@@ -49,22 +43,10 @@ impl Census {
 
     /// The past of each title that has one, through restarts.
     pub fn past_of_titles(&self) -> BTreeMap<Name, Crowd> {
-        self.past_and(|_| {})
-    }
-
-    /// The same, with the marks that have moved since the last call.
-    pub(crate) fn take_news(&self) -> (BTreeMap<Name, Crowd>, Vec<(StayId, Mark)>) {
-        let mut marks = Vec::new();
-        (self.past_and(|tally| marks.extend(std::mem::take(&mut tally.marks))), marks)
-    }
-
-    fn past_and(&self, mut more: impl FnMut(&mut Tally)) -> BTreeMap<Name, Crowd> {
         let mut all = lock(&self.earlier).clone();
-        let tallies = lock(&self.titles).by_name.clone();
-        for (name, tally) in tallies {
-            let mut tally = lock(&tally);
-            more(&mut tally);
-            let past = tally.total().past();
+        let crowds = lock(&self.titles).by_name.clone();
+        for (name, crowd) in crowds {
+            let past = lock(&crowd).clone().past();
             if past != Crowd::default() {
                 all.entry(name).or_default().add(&past);
             }
@@ -72,11 +54,17 @@ impl Census {
         all
     }
 
+    /// Counts the time that a download took at its own link.
+    pub(crate) fn count_time(&self, link: &Name, seconds: u64) {
+        let crowd = lock(&self.links).named(link);
+        lock(&crowd).seconds_taken.insert(seconds, LINK_DIGITS);
+    }
+
     /// The consoles below each link of a map, in its order.
     pub(crate) fn links(&self, map: &NetworkMap) -> Vec<Option<Crowd>> {
         let mut below = vec![None::<Crowd>; map.indices().len()];
         for link in map.indices() {
-            if let Some(own) = read(&self.links, &map.link(link).name, Tally::total) {
+            if let Some(own) = read(&self.links, &map.link(link).name) {
                 for above in map.path(link) {
                     below[usize::from(above)].get_or_insert_default().add(&own);
                 }
@@ -87,20 +75,20 @@ impl Census {
 }
 
 impl Crowds {
-    pub fn named(&mut self, name: &Name) -> Arc<Mutex<Tally>> {
+    pub fn named(&mut self, name: &Name) -> Arc<Mutex<Crowd>> {
         // Consoles can wait for any name, so those that came to nothing are forgotten.
         if self.by_name.len() > self.prune_at {
             self.by_name
-                .retain(|_, it| Arc::strong_count(it) > 1 || lock(it).settled != Crowd::default());
+                .retain(|_, it| Arc::strong_count(it) > 1 || *lock(it) != Crowd::default());
             self.prune_at = 2 * self.by_name.len();
         }
         self.by_name.entry(name.clone()).or_default().clone()
     }
 }
 
-fn read(crowds: &Mutex<Crowds>, name: &Name, part: fn(&Tally) -> Crowd) -> Option<Crowd> {
-    let tally = lock(crowds).by_name.get(name)?.clone();
-    Some(part(&lock(&tally))).filter(|crowd| *crowd != Crowd::default())
+fn read(crowds: &Mutex<Crowds>, name: &Name) -> Option<Crowd> {
+    let crowd = lock(crowds).by_name.get(name)?.clone();
+    Some(lock(&crowd).clone()).filter(|crowd| *crowd != Crowd::default())
 }
 
 #[cfg(test)]
@@ -113,7 +101,7 @@ mod tests {
         let stays = lock(&census.titles).named(&name(0));
         (1..1000).for_each(|n| drop(lock(&census.titles).named(&name(n))));
         assert!(lock(&census.titles).by_name.len() < 10);
-        lock(&stays).settled.waiting = 1;
+        lock(&stays).waiting = 1;
         assert_eq!(census.title(&name(0)).unwrap().waiting, 1);
     }
 }

@@ -1,12 +1,11 @@
-//! How downloads ended, on each link and for each title.
+//! The downloads that failed, on each link and for each title.
 //!
 //! An edge can't see why a console left unfinished: it may have given up, or gone on at another edge.
 //! So the edge asks the others, in its heartbeats, whether that console has asked for that title
 //! again. The download counts as failed only while none says that it has.
 //!
-//! A console that gets no answer to its report of completion repeats that to another edge, which
-//! counts it. That edge asks in the same way whether the first did too, and if so drops its own.
-//! The edge that has the first one's copy answers for it, so its death changes nothing.
+//! An edge of 0.6 counts its finished downloads outside the fleet's [set](crate::finished). While one may be running,
+//! edges ask in the same way whether it has counted a report that a console repeats.
 
 use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::sync::Arc;
@@ -16,12 +15,11 @@ use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 use tidecast_wire::ids::{ConsoleId, Name};
 use tidecast_wire::network_map::{LinkIndex, NetworkMap};
-use tidecast_wire::time::{FleetTime, Time};
+use tidecast_wire::time::Time;
 use tidecast_wire::title_id::TitleId;
 use twox_hash::XxHash3_64;
 
-use crate::census::Provisional;
-use crate::census::stays::StayId;
+use crate::finished::Record;
 
 /// The downloads that fit in a heartbeat.
 pub(crate) const ASKED_AT_ONCE: usize = 60;
@@ -29,6 +27,8 @@ pub(crate) const ASKED_AT_ONCE: usize = 60;
 const HEARTBEATS: [usize; 2] = [16, 4];
 /// A download has failed once so many rounds have not found it. That is 3 s at the least.
 const ROUNDS: u32 = 7;
+/// A repeated report counts once so many rounds have not found it at an edge of 0.6.
+const REPEAT_ROUNDS: u32 = 3;
 /// How long a console can take to come back and be taken out of the count.
 const AWAITED: Duration = Duration::from_mins(10);
 /// An edge remembers the downloads that began in the last [`AWAITED`], up to this many, and awaits as many.
@@ -37,7 +37,7 @@ const MOST_DOWNLOADS: usize = 500_000;
 const MOST_SAVED: usize = 10_000;
 
 /// A hash of a console's identity and its title.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Encode, Decode, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Encode, Decode, Serialize, Deserialize)]
 pub struct DownloadId {
     /// The XXH3 of the identity, seeded with the title's number.
     #[n(0)]
@@ -103,8 +103,9 @@ pub(crate) struct OutcomeCounter {
     /// The order in which those are asked about, each with when it left. The first have had under [`ROUNDS`].
     turns: [VecDeque<(DownloadId, Time)>; 2],
     now: Time,
-    /// The reports of completion that are in no copy of the counts yet, and the links above them.
-    pub uncopied: (Vec<DownloadId>, Vec<Name>),
+    /// The repeated reports that an edge of 0.6 may have counted, by its name for their previous tries, each with
+    /// the rounds that it has had.
+    repeats: BTreeMap<DownloadId, (Record, u32)>,
 }
 
 #[derive(Debug)]
@@ -114,10 +115,6 @@ struct Awaited {
     left: Time,
     links: Links,
     rounds: u32,
-    /// Whether it is a completion that another edge may have counted, and so no failure.
-    is_complete: bool,
-    /// The time that such a download took.
-    took: Option<Provisional>,
 }
 
 /// The links above a download.
@@ -142,17 +139,12 @@ impl Outcomes {
 
 impl DownloadId {
     pub(crate) fn new(console: &ConsoleId, title: TitleId) -> Self {
-        // Edges of 0.5 must get the same hash, so it has only the number.
+        // Every edge must get the same hash, and the rest of the ID is secret.
         let seed = title.number().on_the_wire().into();
         Self { hash: XxHash3_64::oneshot_with_seed(seed, console.as_str().as_bytes()) }
     }
 
-    /// Names its stay at the edge whose offer had this time.
-    pub(crate) fn of_stay(self, offered: FleetTime) -> StayId {
-        StayId(XxHash3_64::oneshot_with_seed(self.hash, &offered.0.as_micros().to_le_bytes()))
-    }
-
-    /// Names the report of its completion that followed so many `tries`.
+    /// What an edge of 0.6 calls the report of its completion that followed so many `tries`.
     pub(crate) fn of_completion(self, elapsed_ms: u64, tries: u8) -> Self {
         let report = [elapsed_ms, tries.into()].map(u64::to_le_bytes);
         Self { hash: XxHash3_64::oneshot_with_seed(self.hash, report.as_flattened()) }
@@ -169,25 +161,29 @@ impl OutcomeCounter {
         self.awaited.remove(&id);
     }
 
-    /// Counts a `report` of completion, unless this edge has had the `previous` try.
-    pub fn complete(
+    /// Lets edges of 0.6 find a `report` of completion here. It returns the record, unless one of them may have
+    /// counted the `previous` try.
+    pub fn check_with_old_edges(
         &mut self,
         now: Time,
-        (report, previous): (DownloadId, Option<DownloadId>),
-        (title, took): (&Name, Option<Provisional>),
-        (map, link): (&Arc<NetworkMap>, LinkIndex),
-    ) {
-        let (began, left) = (now - AWAITED, self.now);
+        record: Record,
+        report: DownloadId,
+        previous: Option<DownloadId>,
+    ) -> Option<Record> {
         self.begin(now, report);
-        if previous.is_some_and(|id| self.has_begun_since(id, began)) {
-            return;
+        let Some(previous) = previous.filter(|_| self.repeats.len() < MOST_SAVED) else {
+            return Some(record);
+        };
+        if !self.has_begun_since(previous, now - AWAITED) {
+            self.repeats.insert(previous, (record, 0));
         }
-        let (title, links) = (title.clone(), Links::Above(map.clone(), link));
-        let download = Awaited { title, began, left, links, rounds: 0, is_complete: true, took };
-        match previous.filter(|_| self.has_room()) {
-            Some(id) => self.await_news(id, download),
-            None => download.settle(&mut self.settled),
-        }
+        None
+    }
+
+    /// The repeated reports that no other edge has claimed.
+    pub fn take_unclaimed(&mut self) -> Vec<Record> {
+        let unclaimed = self.repeats.extract_if(.., |_, (_, rounds)| *rounds >= REPEAT_ROUNDS);
+        unclaimed.map(|(_, (record, _))| record).collect()
     }
 
     /// Notes that a download which `began` here has left unfinished.
@@ -200,10 +196,7 @@ impl OutcomeCounter {
     ) {
         if self.has_room() && !self.has_begun_since(id, began) {
             let (left, links) = (self.now, Links::Above(map, link));
-            self.await_news(
-                id,
-                Awaited { title, began, left, links, rounds: 0, is_complete: false, took: None },
-            );
+            self.await_news(id, Awaited { title, began, left, links, rounds: 0 });
         }
     }
 
@@ -226,6 +219,10 @@ impl OutcomeCounter {
     ) -> Vec<Departed> {
         self.now = now;
         let mut asked = Vec::new();
+        for (id, (_, rounds)) in self.repeats.iter_mut().take(HEARTBEATS[0] * ASKED_AT_ONCE) {
+            *rounds += 1;
+            asked.push(Departed { id: *id, age_ms: AWAITED.as_millis() as u32 });
+        }
         for queue in [1, 0].into_iter().filter(|_| in_touch) {
             let mut turns = Vec::new();
             while let Some((id, left)) =
@@ -246,7 +243,7 @@ impl OutcomeCounter {
                     self.awaited
                         .remove(&id)
                         .into_iter()
-                        .for_each(|it| it.settle(&mut self.settled));
+                        .for_each(|it| it.count(&mut self.settled, u64::saturating_add));
                 }
             }
             // Those that are not counted yet keep their places, so that a crowd's first show at once.
@@ -269,7 +266,10 @@ impl OutcomeCounter {
 
     /// Notes that another edge has taken these downloads on.
     pub fn note_found(&mut self, found: &[DownloadId]) {
-        found.iter().for_each(|id| _ = self.awaited.remove(id));
+        for id in found {
+            self.awaited.remove(id);
+            self.repeats.remove(id);
+        }
     }
 
     /// What to keep through a restart. `origin` is when the edge's clock began, since 1970.
@@ -277,7 +277,7 @@ impl OutcomeCounter {
         let departed = |is_counted| {
             self.awaited
                 .iter()
-                .filter(move |(_, it)| !it.is_complete && it.has_failed() == is_counted)
+                .filter(move |(_, it)| it.has_failed() == is_counted)
         };
         let awaited =
             departed(true).chain(departed(false)).take(MOST_SAVED).map(|(id, it)| SavedFailure {
@@ -302,8 +302,6 @@ impl OutcomeCounter {
                 left,
                 links,
                 rounds: if is_counted { ROUNDS } else { 0 },
-                is_complete: false,
-                took: None,
             };
             // The other edges may have forgotten by now that it came to them.
             if !is_counted && now - left >= AWAITED {
@@ -316,26 +314,8 @@ impl OutcomeCounter {
 
     /// Every outcome as it stands, through restarts.
     pub fn total(&self) -> Outcomes {
-        self.total_of(Outcomes::clone)
-    }
-
-    /// The same for titles and only some `links`, which is quick however many there are.
-    pub fn total_with(&self, links: &[Name]) -> Outcomes {
-        let some = |all: &BTreeMap<Name, u64>| {
-            links.iter().filter_map(|link| Some((link.clone(), *all.get(link)?))).collect()
-        };
-        let part = |all: &Outcomes| Outcomes {
-            titles: all.titles.clone(),
-            failed_titles: all.failed_titles.clone(),
-            completed: some(&all.completed),
-            failed: some(&all.failed),
-        };
-        part(&self.total_of(part))
-    }
-
-    fn total_of(&self, part: impl Fn(&Outcomes) -> Outcomes) -> Outcomes {
-        let mut total = part(&self.earlier);
-        total.add(part(&self.settled));
+        let mut total = self.earlier.clone();
+        total.add(self.settled.clone());
         self.awaited.values().for_each(|download| download.count(&mut total, u64::saturating_add));
         total
     }
@@ -346,22 +326,16 @@ impl OutcomeCounter {
 }
 
 impl Awaited {
-    fn settle(self, settled: &mut Outcomes) {
-        self.count(settled, u64::saturating_add);
-        self.took.into_iter().for_each(Provisional::settle);
-    }
-
     fn has_failed(&self) -> bool {
-        self.rounds >= ROUNDS && !self.is_complete
+        self.rounds >= ROUNDS
     }
 
-    /// Adds it to the counts or takes it away, if it has finished or failed.
+    /// Adds it to the counts or takes it away, if it has failed.
     fn count(&self, outcomes: &mut Outcomes, sum: fn(u64, u64) -> u64) {
-        let (titles, links) = match self.is_complete {
-            true => (&mut outcomes.titles, &mut outcomes.completed),
-            false if self.has_failed() => (&mut outcomes.failed_titles, &mut outcomes.failed),
-            false => return,
-        };
+        if !self.has_failed() {
+            return;
+        }
+        let (titles, links) = (&mut outcomes.failed_titles, &mut outcomes.failed);
         for (counts, names) in [(titles, vec![self.title.clone()]), (links, self.links.names())] {
             for name in names {
                 let count = counts.entry(name).or_default();
@@ -396,30 +370,6 @@ mod tests {
             narrowest_link_bps: 1,
         };
         Arc::new(NetworkMap::simplest(&provider).unwrap())
-    }
-
-    #[test]
-    fn a_completion_that_is_reported_again_counts_once() {
-        let (map, now) = (simplest_map(), Time(Duration::from_hours(9)));
-        let title: Name = "patch".parse().unwrap();
-        let report = |tries| DownloadId { hash: 7 }.of_completion(5000, tries);
-        // The first report is lost, or reaches the same edge as the second, or another.
-        for first_edge in [None, Some(0), Some(1)] {
-            let mut edges = [(); 2].map(|()| OutcomeCounter { now, ..Default::default() });
-            if let Some(edge) = first_edge {
-                edges[edge].complete(now, (report(0), None), (&title, None), (&map, 0));
-            }
-            edges[0].complete(now, (report(1), Some(report(0))), (&title, None), (&map, 0));
-            for _ in 0..2 * ROUNDS {
-                let asked = edges[0].ask(now, true, |_| true);
-                let found = Vec::from_iter(edges[1].find(now, &asked));
-                edges[0].note_found(&found);
-            }
-            let totals = edges.map(|edge| edge.total());
-            assert_eq!(totals.iter().flat_map(|it| it.titles.values()).sum::<u64>(), 1);
-            assert_eq!(totals.iter().flat_map(|it| it.completed.values()).sum::<u64>(), 1);
-            assert!(totals.iter().all(|it| it.failed.is_empty()));
-        }
     }
 
     /// An edge that so many downloads have left, after so many rounds of half a second.

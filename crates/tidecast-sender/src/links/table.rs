@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
 
 use tidecast_wire::catalogue::{Stack, Title};
+use tidecast_wire::ids::Name;
 use tidecast_wire::network_map::{LinkIndex, NetworkMap};
 use tidecast_wire::relay::MAX_RELAY_TITLES;
 use tidecast_wire::time::Time;
@@ -44,6 +45,12 @@ impl LiveLinks {
     pub(crate) fn statuses(&self, outcomes: &Outcomes, census: &Census) -> Vec<LinkStatus> {
         let table = lock(&self.0).upgrade();
         table.map(|table| table.statuses(outcomes, census)).unwrap_or_default()
+    }
+
+    pub(crate) fn rates(&self) -> Vec<(Name, u64)> {
+        let Some(table) = lock(&self.0).upgrade() else { return Vec::new() };
+        let links = table.map.indices().map(|index| table.map.link(index));
+        links.map(|link| (link.name.clone(), link.rate_bps)).collect()
     }
 
     pub(crate) fn set(&self, table: &Arc<LinkTable>) {

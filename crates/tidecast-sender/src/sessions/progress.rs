@@ -10,24 +10,19 @@ use tidecast_wire::message::{CALM_REPORTS, Measurements, PROMPT_REPORTS, Reporte
 use tidecast_wire::time::Time;
 
 use crate::base::tuning::{SMALL_FETCH_BLOCKS, SWEEP};
-use crate::census::stays::Bytes;
+use crate::census::Bytes;
 use crate::links::{Claim, Lines, Reception};
 
 /// A console that gets little multicast tries it again now and then, and is judged over this long.
 const MEMORY: Duration = Duration::from_secs(30);
 /// A move can cost half a second, so a download with less than this to go stays where it is.
 const WORTH_MOVING: Duration = Duration::from_secs(60);
-/// One report may cover a whole download, which takes in somewhat more than its title.
-pub(super) const MOST_COPIES: u64 = 2;
-
 pub(super) struct Progress {
     /// The latest report, and when it came or the console did.
     latest: Option<Measurements>,
     at: Time,
     /// What its earlier edges were told, if it has had any.
     pub earlier: Option<Reported>,
-    /// Bytes of reports that were read too late to be counted yet.
-    withheld: (u64, u64),
     /// What it has got in about the last [`MEMORY`], from channels and by unicast.
     recent_bytes: [f64; 2],
     /// The rate at which bytes came between its last two reports.
@@ -46,7 +41,6 @@ impl Progress {
             latest: None,
             at: now,
             earlier: None,
-            withheld: (0, 0),
             recent_bytes: [0.0; 2],
             rate_bps: 0,
             unicast_bps: 0,
@@ -56,49 +50,16 @@ impl Progress {
         }
     }
 
-    /// Takes in a report of a console that has had layers of `open_bps` open to it. Returns the bytes
-    /// of channels and of unicast that this edge is now to count.
-    pub fn report(
-        &mut self,
-        now: Time,
-        new: Measurements,
-        layout: &Layout,
-        open_bps: u64,
-    ) -> (u64, u64) {
-        // A console whose report goes unanswered moves, and has the next edge count those bytes. One
-        // that has stayed shows so by its next report, if it has another to make.
-        let patience = if new.missing_blocks == 0 { CALM_REPORTS } else { PROMPT_REPORTS };
-        let is_late = self.lateness(now, new.elapsed_ms) > patience;
-        let (by_channels, by_unicast) = self.measure(now, new, layout, open_bps);
-
-        self.has_ever_found_line |= new.path.has_found_line;
-        // A false report can only flatter this figure.
-        let add = |sum: u64, bytes| sum.saturating_add(bytes).min(MOST_COPIES * layout.length());
-        self.withheld = (add(self.withheld.0, by_channels), add(self.withheld.1, by_unicast));
-        if is_late { (0, 0) } else { std::mem::take(&mut self.withheld) }
-    }
-
-    /// The console's totals, less the bytes that are not counted yet.
-    pub fn mark(&self, layout: &Layout) -> Bytes {
-        let Measurements { channel_packets, unicast_bytes, .. } = self.latest().0;
-        let by_channels = channel_packets.saturating_mul(layout.symbol_size() as u64);
-        (by_channels.saturating_sub(self.withheld.0), unicast_bytes.saturating_sub(self.withheld.1))
-    }
-
     /// How much longer a report has taken to be read than the last one did.
     pub fn lateness(&self, now: Time, elapsed_ms: u64) -> Duration {
         let between = elapsed_ms.saturating_sub(self.latest().0.elapsed_ms);
         (now - self.at).saturating_sub(Duration::from_millis(between))
     }
 
-    /// Returns the bytes that channels and unicast have brought since the last report to any edge.
-    fn measure(
-        &mut self,
-        now: Time,
-        new: Measurements,
-        layout: &Layout,
-        open_bps: u64,
-    ) -> (u64, u64) {
+    /// Takes in a report of a console that has had layers of `open_bps` open to it. Returns the bytes that it has
+    /// not reported to any edge before.
+    pub fn report(&mut self, now: Time, new: Measurements, layout: &Layout, open_bps: u64) -> Bytes {
+        self.has_ever_found_line |= new.path.has_found_line;
         let elapsed = now - std::mem::replace(&mut self.at, now);
         let since = |channel_packets, unicast_bytes| {
             let packets = new.channel_packets.saturating_sub(channel_packets);
@@ -111,7 +72,8 @@ impl Progress {
         let Some(old) = self.latest.replace(new).or(is_first_stay.then(Measurements::default))
         else {
             let uncounted = |it: Reported| since(it.channel_packets, it.unicast_bytes);
-            return self.earlier.map(uncounted).unwrap_or_default();
+            // A console of 0.6 names only its last report that was acknowledged, and a later one may be counted.
+            return self.earlier.filter(|it| it.is_latest).map(uncounted).unwrap_or_default();
         };
         let (by_channels, by_unicast) = since(old.channel_packets, old.unicast_bytes);
         let bits = 8.0 * (by_channels as f64 + by_unicast as f64);

@@ -148,10 +148,6 @@ impl Session {
             session.identity.begin(moment.catalogue, tell);
         }
         let channel_status = session.channel_status(moment);
-        if let Some(counted) = session.counted.as_mut().filter(|_| shared.stats.is_copied()) {
-            let download = DownloadId::new(&session.identity.console, session.grants.title().id());
-            counted.keep_marks(download.of_stay(channel_status.at));
-        }
         tell(ToConsole::Own(Notice::Offer(Box::new(Offer {
             layout: session.grants.title().layout,
             plan: session.grants.title().plan.within(session.identity.max_channels),

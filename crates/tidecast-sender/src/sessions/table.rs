@@ -79,8 +79,8 @@ pub struct SessionTable {
 /// A console that has finished, and waits to be told that it is counted.
 struct Receipt {
     session_id: SessionId,
-    /// The first copy of the counts that has its completion.
-    copy: u64,
+    /// How many records of finished downloads the edge had made, with its own.
+    records: u64,
     until: Time,
 }
 

@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
-use tidecast_sender::census::Crowd;
-use tidecast_sender::census::stays::{Marks, REMEMBERED};
-use tidecast_sender::stats::News;
+use tidecast_sender::finished::{FinishedSet, Sums};
+use tidecast_sender::links::DownloadId;
+use tidecast_sender::stats::Batch;
 use tidecast_wire::message::{Measurements, Reported, Request};
-use tidecast_wire::time::FleetTime;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::fleet::Fleet;
 use crate::test_shard::Told;
@@ -14,140 +14,173 @@ use crate::title_name;
 
 /// What the console gets in each second.
 const STEP: u64 = 8 << 14;
+/// The report that says that it has finished.
+const LAST: u64 = 8;
 
-/// Three edges whose counts are copied.
+/// Three edges whose finished downloads are copied.
 fn fleet() -> Fleet {
     let mut fleet = Fleet::new(3, 3);
-    (0..3).for_each(|edge| _ = fleet.edge(edge).stats.take_news());
+    (0..3).for_each(|edge| _ = take(&mut fleet, edge));
     fleet
 }
 
-/// Returns the time in the edge's offer.
-fn come(fleet: &mut Fleet, edge: usize, earlier: Option<Reported>) -> FleetTime {
+fn come(fleet: &mut Fleet, edge: usize, earlier: Option<Reported>) {
+    come_as(fleet, edge, "mover");
+    earlier.into_iter().for_each(|earlier| _ = fleet.shards[edge].say(0, Request::Moved(earlier)));
+}
+
+fn come_as(fleet: &mut Fleet, edge: usize, console: &str) {
     let shard = &mut fleet.shards[edge];
-    assert_eq!(shard.hello(0, "mover"), Told::Offer);
-    earlier.into_iter().for_each(|earlier| _ = shard.say(0, Request::Moved(earlier)));
-    shard.transcript.offer.as_ref().unwrap().now
+    shard.session_tables[0].disconnect(0);
+    shard.transcript.told.clear();
+    assert_eq!(shard.hello(0, console), Told::Offer);
 }
 
-fn moved(offered: FleetTime, acknowledged: u64) -> Reported {
-    let unicast_bytes = acknowledged * STEP;
-    Reported { unicast_bytes, offered: Some(offered), was_first: true, ..Reported::default() }
+/// What a console says that has sent so many reports.
+fn moved(sent: u64) -> Option<Reported> {
+    let completions = (sent == LAST).into();
+    Some(Reported { unicast_bytes: sent * STEP, completions, is_latest: true, ..Reported::default() })
 }
 
-/// The eighth is its last.
-fn report(fleet: &mut Fleet, edge: usize, nth: u64) {
+/// What one of 0.6 says, of whose reports so many were acknowledged.
+fn moved_as_of_old(acknowledged: u64) -> Option<Reported> {
+    moved(acknowledged).map(|reported| Reported { is_latest: false, ..reported })
+}
+
+fn nth_report(nth: u64) -> Measurements {
     let (elapsed_ms, missing_blocks) = (1000 * nth, 64 - 8 * nth as u32);
-    let report = Measurements {
-        elapsed_ms,
-        missing_blocks,
-        unicast_bytes: nth * STEP,
-        ..Default::default()
+    Measurements { elapsed_ms, missing_blocks, unicast_bytes: nth * STEP, ..Default::default() }
+}
+
+fn report(fleet: &mut Fleet, edge: usize, nth: u64) {
+    fleet.shards[edge].say(0, Request::Report(nth_report(nth)));
+}
+
+fn take(fleet: &mut Fleet, edge: usize) -> Batch {
+    let edge = fleet.edge(edge);
+    edge.stats.take_batch(edge.now)
+}
+
+/// Gives another edge the new records of one, and says so to that.
+fn copy(fleet: &mut Fleet, from: usize, to: usize) {
+    let Batch { number, records } = take(fleet, from);
+    let offer = fleet.edge(from).stats.finished().offer(records);
+    fleet.edge(to).stats.finished().answer(offer);
+    let from = fleet.edge(from);
+    from.stats.note_kept(from.now, number);
+}
+
+/// Has each edge ask each other one, and returns what they then agree on.
+fn level(fleet: &mut Fleet) -> Sums {
+    let all = [0, 1, 2].map(|edge| fleet.edge(edge).stats.clone());
+    (0..3).for_each(|edge| _ = take(fleet, edge));
+    all[0].finished().advance(Duration::from_secs(3));
+    for (asker, other) in [(1, 0), (2, 0), (0, 1), (0, 2), (1, 0), (2, 0)] {
+        let question = all[asker].finished().question();
+        let answer = all[other].finished().answer(question);
+        all[asker].finished().merge(answer);
+    }
+    let [sums, others @ ..] = all.map(|stats| stats.finished().sums().clone());
+    assert_eq!(others, [sums.clone(), sums.clone()]);
+    sums
+}
+
+/// The sum of the edges' counters of bytes.
+fn counted_bytes(fleet: &mut Fleet) -> u64 {
+    let crowds = (0..3).filter_map(|edge| fleet.edge(edge).stats.census.title(&title_name(0)));
+    crowds.map(|crowd| crowd.delivered_bytes.total()).sum()
+}
+
+/// The sum of their counters of downloads, once no doubt is left.
+fn credited(fleet: &mut Fleet) -> u64 {
+    let credited = |edge| {
+        let edge = fleet.edge(edge);
+        edge.stats.take_batch(edge.now + Duration::from_secs(31));
+        edge.stats.settled_outcomes().titles.values().sum::<u64>()
     };
-    fleet.shards[edge].say(0, Request::Report(report));
-}
-
-/// Has an edge hear what a witness that has these copies would answer.
-fn answer(fleet: &mut Fleet, edge: usize, copies: &[&News]) {
-    let (edge, mut marks) = (fleet.edge(edge), Marks::default());
-    copies.iter().for_each(|copy| marks.note(edge.now, &copy.marks));
-    edge.stats.hear_marks(marks.of(&edge.stats.questions(edge.now, true)));
-}
-
-fn crowd(fleet: &mut Fleet, edge: usize) -> Crowd {
-    fleet.edge(edge).stats.census.title(&title_name(0)).unwrap_or_default()
-}
-
-fn bytes_in(copy: &News) -> u64 {
-    copy.crowds.values().map(|crowd| crowd.delivered_bytes.total()).sum()
+    (0..3).map(credited).sum()
 }
 
 #[test]
 fn a_report_whose_acknowledgement_dies_with_its_edge_is_counted_once() {
-    for (copied, acknowledged) in (0..=3).flat_map(|copied| (0..=3).map(move |it| (copied, it))) {
-        let mut fleet = fleet();
-        let offered = come(&mut fleet, 0, None);
-        for nth in 1..=copied {
-            fleet.run(1000);
-            report(&mut fleet, 0, nth);
-        }
-        let copy = fleet.edge(0).stats.take_news();
-        come(&mut fleet, 1, Some(moved(offered, acknowledged)));
-        report(&mut fleet, 1, 4);
-        for _ in 0..2 {
-            answer(&mut fleet, 1, &[&copy]);
-            let counted = bytes_in(&copy) + crowd(&mut fleet, 1).delivered_bytes.total();
-            assert_eq!(counted, 4 * STEP, "{copied} were copied, and {acknowledged} acknowledged");
+    for (read, acknowledged) in (0..=3).flat_map(|read| (0..=3).map(move |it| (read, it))) {
+        for earlier in [moved(3), moved_as_of_old(acknowledged)] {
+            let mut fleet = fleet();
+            come(&mut fleet, 0, None);
+            for nth in 1..=read {
+                fleet.run(1000);
+                report(&mut fleet, 0, nth);
+            }
+            come(&mut fleet, 1, earlier);
+            report(&mut fleet, 1, 4);
+            let case = format!("{read} were read, and it says {earlier:?}");
+            assert!(counted_bytes(&mut fleet) <= 4 * STEP, "{case}");
+            report(&mut fleet, 1, LAST);
+            assert_eq!(level(&mut fleet).titles[&title_name(0)].bytes.total(), LAST * STEP, "{case}");
         }
     }
 }
 
 #[test]
-fn what_a_paused_edge_counts_as_it_wakes_is_taken_back_before_prometheus_sees_it() {
+fn what_a_paused_edge_counts_as_it_wakes_is_not_counted_by_the_next() {
     let mut fleet = fleet();
-    let offered = come(&mut fleet, 0, None);
+    come(&mut fleet, 0, None);
     report(&mut fleet, 0, 1);
-    let before = fleet.edge(0).stats.take_news();
-    come(&mut fleet, 1, Some(moved(offered, 1)));
+    come(&mut fleet, 1, moved(2));
     report(&mut fleet, 1, 4);
-    answer(&mut fleet, 1, &[&before]);
     report(&mut fleet, 0, 2);
-    let after = fleet.edge(0).stats.take_news();
-    // The witness's older answer may come last.
-    [&after, &before].into_iter().for_each(|copy| answer(&mut fleet, 1, &[copy]));
-    assert_eq!([bytes_in(&after), crowd(&mut fleet, 1).delivered_bytes.total()], [2 * STEP; 2]);
-
-    let edge = fleet.edge(1);
-    let settled =
-        || edge.stats.census.settled_title(&title_name(0)).unwrap().delivered_bytes.total();
-    assert_eq!(settled(), 0);
-    assert_eq!(edge.stats.questions(edge.now + REMEMBERED, true), []);
-    assert_eq!(settled(), 2 * STEP);
+    assert_eq!(counted_bytes(&mut fleet), 4 * STEP);
 }
 
 #[test]
 fn an_edge_that_never_heard_of_a_consoles_past_does_not_have_it_counted_again() {
     let mut fleet = fleet();
     // It dies before it reads that the console has come from another.
-    let offered = come(&mut fleet, 0, None);
-    let copy = fleet.edge(0).stats.take_news();
-    come(&mut fleet, 1, Some(Reported { was_first: false, ..moved(offered, 3) }));
+    come(&mut fleet, 0, None);
+    come(&mut fleet, 1, moved(3));
     report(&mut fleet, 1, 4);
-    answer(&mut fleet, 1, &[&copy]);
-    assert_eq!(crowd(&mut fleet, 1).delivered_bytes.total(), STEP);
+    assert_eq!(counted_bytes(&mut fleet), STEP);
 }
 
 #[test]
 fn a_console_is_told_that_it_is_counted_only_once_a_copy_has_it() {
     let mut fleet = fleet();
     come(&mut fleet, 0, None);
-    let stats = fleet.edge(0).stats.clone();
-    let too_early = stats.take_news();
-    report(&mut fleet, 0, 8);
-    stats.note_kept(too_early.number);
+    let too_early = take(&mut fleet, 0);
+    report(&mut fleet, 0, LAST);
+    let edge = fleet.edge(0);
+    edge.stats.note_kept(edge.now, too_early.number);
     fleet.run(500);
     assert_eq!(fleet.shards[0].transcript.counted, [0; 0]);
-    stats.note_kept(stats.take_news().number);
+    copy(&mut fleet, 0, 1);
     fleet.run(10);
     assert_eq!(fleet.shards[0].transcript.counted, [0]);
 }
 
 #[test]
 fn a_completion_that_a_dead_edge_had_copied_is_not_counted_again() {
-    for next in [1, 2] {
+    for next in [0, 1, 2] {
         let mut fleet = fleet();
-        let offered = come(&mut fleet, 0, None);
-        report(&mut fleet, 0, 8);
-        let (copy, witness) = (fleet.edge(0).stats.take_news(), fleet.edge(1));
-        witness.stats.note_completions(witness.now, &copy.completions);
-        assert_eq!(Vec::from_iter(copy.outcomes.completed.values()), [&1]);
-        fleet.stopped.insert(0);
-        come(&mut fleet, next, Some(Reported { completions: 1, ..moved(offered, 8) }));
-        report(&mut fleet, next, 8);
-        fleet.run(2000);
-        assert!(fleet.edge(next).stats.outcomes().titles.is_empty());
-        assert_eq!(crowd(&mut fleet, next).seconds_taken.count(), 0);
+        come(&mut fleet, 0, None);
+        report(&mut fleet, 0, LAST);
+        copy(&mut fleet, 0, 1);
+        come(&mut fleet, next, moved(LAST));
+        report(&mut fleet, next, LAST);
+        copy(&mut fleet, next, (next + 1) % 3);
+        let sums = level(&mut fleet);
+        assert_eq!(Vec::from_iter(sums.links.into_values()), [1]);
+        assert_eq!(sums.titles[&title_name(0)].seconds_taken.sum, LAST);
+        assert_eq!(credited(&mut fleet), 1);
     }
+}
+
+#[test]
+fn a_repeat_of_a_report_that_was_lost_counts_in_the_metrics_too() {
+    let mut fleet = fleet();
+    come(&mut fleet, 1, moved(LAST));
+    report(&mut fleet, 1, LAST);
+    copy(&mut fleet, 1, 2);
+    assert_eq!((level(&mut fleet).downloads, credited(&mut fleet)), (1, 1));
 }
 
 /// A known issue. Its old edge can't tell it from a console whose line is down for a while.
@@ -155,8 +188,8 @@ fn a_completion_that_a_dead_edge_had_copied_is_not_counted_again() {
 #[should_panic(expected = "it is downloading twice")]
 fn a_console_that_has_left_its_edge_without_a_word_is_shown_as_one_download() {
     let mut fleet = fleet();
-    let offered = come(&mut fleet, 0, None);
-    come(&mut fleet, 1, Some(moved(offered, 0)));
+    come(&mut fleet, 0, None);
+    come(&mut fleet, 1, moved(0));
     report(&mut fleet, 1, 1);
     fleet.run(2000);
     let title = fleet.shards[0].title().id();
@@ -164,42 +197,84 @@ fn a_console_that_has_left_its_edge_without_a_word_is_shown_as_one_download() {
     assert_eq!(downloads, 1, "it is downloading twice");
 }
 
-/// A known issue. The other edges have the totals, and no marks.
 #[test]
-#[should_panic(expected = "its bytes are counted twice")]
-fn a_report_is_counted_once_though_its_edge_and_the_witness_die_together() {
+fn a_report_is_counted_once_though_two_edges_die_together() {
     let mut fleet = fleet();
-    let offered = come(&mut fleet, 0, None);
+    come(&mut fleet, 0, None);
     report(&mut fleet, 0, 1);
-    let copy = fleet.edge(0).stats.take_news();
-    come(&mut fleet, 1, Some(moved(offered, 0)));
+    fleet.stopped.extend([0, 2]);
+    come(&mut fleet, 1, moved(1));
     report(&mut fleet, 1, 2);
-    answer(&mut fleet, 1, &[]);
-    let counted = bytes_in(&copy) + crowd(&mut fleet, 1).delivered_bytes.total();
-    assert_eq!(counted, 2 * STEP, "its bytes are counted twice");
+    assert_eq!(counted_bytes(&mut fleet), 2 * STEP, "its bytes are counted twice");
 }
 
-/// A known issue. Its disk has the completion, and nothing that names it.
 #[test]
-#[should_panic(expected = "it has finished twice")]
 fn a_download_is_counted_once_though_its_edge_dies_while_it_is_cut_off() {
-    let mut fleet = fleet();
-    fleet.reaches = |from, to| (from == 0) == (to == 0);
-    let offered = come(&mut fleet, 0, None);
-    report(&mut fleet, 0, 8);
-    let disk = fleet.edge(0).stats.save_outcomes(Duration::ZERO);
-    fleet.stopped.insert(0);
-    come(&mut fleet, 1, Some(Reported { completions: 1, ..moved(offered, 8) }));
-    report(&mut fleet, 1, 8);
-    fleet.run(2000);
+    for seconds_down in [0, 50, 70, 90, 1000] {
+        let mut fleet = fleet();
+        come(&mut fleet, 0, None);
+        report(&mut fleet, 0, LAST);
+        take(&mut fleet, 0);
+        let disk = fleet.edge(0).stats.finished().take_unsaved().unwrap();
+        fleet.edge(1).stats.finished().advance(Duration::from_secs(3));
+        come(&mut fleet, 1, moved(LAST));
+        report(&mut fleet, 1, LAST);
+        copy(&mut fleet, 1, 2);
+        (1..3).for_each(|it| fleet.edge(it).stats.finished().advance(Duration::from_secs(seconds_down)));
 
-    fleet.shards[0] = Fleet::new(3, 3).shards.remove(0);
-    let now = fleet.edge(0).now;
-    fleet.edge(0).stats.restore_outcomes(disk, Duration::ZERO, now);
-    (fleet.reaches, fleet.stopped) = (|_, _| true, [].into());
-    fleet.run(10_000);
-    let finished = |edge| fleet.edge(edge).stats.outcomes().titles.values().sum::<u64>();
-    let finished = (0..3).map(finished).sum::<u64>();
-    assert!(finished > 0);
-    assert_eq!(finished, 1, "it has finished twice");
+        *fleet.edge(0).stats.finished() = FinishedSet::default();
+        fleet.edge(0).stats.finished().merge(disk);
+        assert_eq!(level(&mut fleet).downloads, 1, "after {seconds_down} s");
+    }
+}
+
+#[test]
+fn a_repeat_does_not_count_if_an_edge_of_0_6_has_counted_the_report() {
+    // What 0.6 calls the first try of that report.
+    let number = fleet().shards[0].title().id().number().on_the_wire();
+    let download = xxh3_64_with_seed(b"mover", number.into());
+    let hash = xxh3_64_with_seed([1000 * LAST, 0].map(u64::to_le_bytes).as_flattened(), download);
+    let report_of_old: DownloadId = minicbor::decode(&minicbor::to_vec([hash]).unwrap()).unwrap();
+    for holder in [None, Some(1), Some(2)] {
+        let mut fleet = fleet();
+        fleet.edge(1).stats.set_has_old_edges(true);
+        if let Some(holder) = holder.map(|it| fleet.edge(it)) {
+            holder.stats.note_old_completions(holder.now, &[report_of_old]);
+        }
+        come(&mut fleet, 1, moved_as_of_old(LAST));
+        report(&mut fleet, 1, LAST);
+        fleet.run(3000);
+        assert_eq!(level(&mut fleet).downloads, u64::from(holder.is_none()), "{holder:?}");
+    }
+}
+
+#[test]
+fn a_console_that_makes_the_same_report_as_another_does_not_void_it() {
+    let mut fleet = fleet();
+    for console in ["liar", "player"] {
+        come_as(&mut fleet, 0, console);
+        report(&mut fleet, 0, LAST);
+    }
+    assert_eq!(level(&mut fleet).downloads, 2);
+}
+
+#[test]
+fn one_console_counts_for_no_more_than_its_lines_could_carry() {
+    let mut fleet = fleet();
+    let length = fleet.shards[0].title().layout.length();
+    let boast = |nth: u64| Measurements { unicast_bytes: nth << 50, ..nth_report(1) };
+    come_as(&mut fleet, 0, "liar");
+    (1..20).for_each(|nth| _ = fleet.shards[0].say(0, Request::Report(boast(nth))));
+    assert_eq!(counted_bytes(&mut fleet), 2 * length);
+
+    for nth in 0..1500 {
+        come_as(&mut fleet, 0, "liar");
+        fleet.shards[0].say(0, Request::Report(Measurements { missing_blocks: 0, ..boast(nth + 1) }));
+    }
+    let before = level(&mut fleet);
+    assert!((1..=1000).contains(&before.downloads), "{}", before.downloads);
+    assert_eq!(before.titles[&title_name(0)].bytes.total(), 2 * length * before.downloads);
+    come_as(&mut fleet, 0, "player");
+    report(&mut fleet, 0, LAST);
+    assert_eq!(level(&mut fleet).downloads, before.downloads + 1);
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use tidecast_sender::SessionId;
 use tidecast_sender::census::{ByRoute, Crowd, Histogram};
-use tidecast_sender::links::LinkStatus;
+use tidecast_sender::links::{LinkStatus, Outcomes};
 use tidecast_wire::crowding::PathReport;
 use tidecast_wire::message::{Measurements, Request};
 use tidecast_wire::network_map::{Description, Link, NetworkMap};
@@ -58,9 +58,19 @@ fn fetch(fleet: &mut Fleet, console: SessionId) {
     shard.say(console, Request::Fetch(vec![0; 500]));
 }
 
+/// Has each edge count its finished downloads, as it does once another has them.
+fn keep_finished(fleet: &mut Fleet) {
+    for edge in fleet.shards.iter().map(|shard| &shard.edge) {
+        edge.stats.note_kept(edge.now, edge.stats.take_batch(edge.now).number);
+    }
+}
+
 fn status(fleet: &mut Fleet) -> Vec<LinkStatus> {
     let stats = fleet.shards.iter().map(|shard| &shard.edge.stats);
-    LinkStatus::merge(stats.map(|stats| stats.link_statuses(&stats.outcomes())))
+    LinkStatus::merge(stats.map(|stats| {
+        let outcomes = Outcomes { completed: stats.credited().links, ..stats.outcomes() };
+        stats.link_statuses(&outcomes)
+    }))
 }
 
 fn status_of(fleet: &mut Fleet, name: &str) -> LinkStatus {
@@ -204,6 +214,7 @@ fn downloads_are_counted_on_their_links_as_they_end() {
         shard.say(console, Request::Report(Measurements { missing_blocks, ..Default::default() }));
         shard.session_tables[console % 2].disconnect(console);
     }
+    keep_finished(&mut fleet);
     fleet.run(4000);
     set_map(&mut fleet, LINE_BPS);
     let ended = ["west", "east", "backbone"].map(|name| status_of(&mut fleet, name));
@@ -247,12 +258,18 @@ fn reports_add_up_to_each_links_crowd_and_the_titles_and_leave_with_their_consol
     (0..8).for_each(|console| {
         fleet.shards[console % 3].session_tables[console % 2].disconnect(console)
     });
+    keep_finished(&mut fleet);
     let left = Crowd {
         seconds_taken: Histogram { buckets: [(8, 4)].into(), sum: 32 },
         delivered_bytes: ByRoute { edge: (4 * (32 + 64)) << 14, ..ByRoute::default() },
         ..Crowd::default()
     };
-    assert_eq!([&title(&mut fleet), &status_of(&mut fleet, "backbone").crowd], [&left; 2]);
+    let mut of_title = title(&mut fleet);
+    for edge in 0..3 {
+        let finished = fleet.edge(edge).stats.finished().sums().titles.clone();
+        finished.values().for_each(|it| of_title.seconds_taken.add(&it.seconds_taken));
+    }
+    assert_eq!([&of_title, &status_of(&mut fleet, "backbone").crowd], [&left; 2]);
 }
 
 /// The failures in the west, as an operator would see them every 100 ms for 5 s.

@@ -6,13 +6,14 @@ use std::sync::Arc;
 
 use quinn::{RecvStream, SendStream};
 use tidecast_fleet::{Fleet, rpc};
+use tidecast_sender::finished::Update;
 use tidecast_trust::{Certificate, Role};
 use tidecast_wire::ids::EdgeId;
 use tokio::sync::Mutex;
 
 use super::Server;
 use crate::admin::protocol::Copies;
-use crate::totals::{Newest, Totals, recall_absent};
+use crate::totals::{SetUpdate, Totals, recall_absent};
 use crate::traffic::{SAVE_EVERY, save_if_changed};
 
 const FILE_NAME: &str = "absent-edges";
@@ -52,20 +53,18 @@ impl Server {
         mut receive: RecvStream,
     ) {
         let Ok(mut news) = rpc::receive::<Totals>(&mut receive).await else { return };
-        let _asked_again_otherwise = if !news.stays.is_empty() {
-            rpc::send(&mut send, &self.marks.of(&news.stays)).await
+        let _asked_again_otherwise = if let Some(bytes) = news.finished {
+            let Ok(update) = Update::from_bytes(&bytes) else { return };
+            let answer = self.stats.finished().answer(update);
+            rpc::send(&mut send, &SetUpdate { finished: Some(answer.to_bytes().into()) }).await
         } else if news.is_of_absent {
             rpc::send(&mut send, &self.copies.of_absent(&self.fleet).await).await
         } else if news.is_question {
             let copy = self.copies.0.lock().await.get(&edge).cloned().unwrap_or_default();
             rpc::send(&mut send, &copy).await
         } else {
-            match news.newest.take() {
-                Some(Newest { marks, completions }) => {
-                    self.marks.note(edge, &marks);
-                    self.stats.note_completions(tidecast_net::now(), &completions);
-                }
-                None => self.marks.forget(edge),
+            if let Some(newest) = news.newest.take() {
+                self.stats.note_old_completions(tidecast_net::now(), &newest.completions);
             }
             self.copies.0.lock().await.entry(edge).or_default().update(news);
             rpc::send(&mut send, &()).await

@@ -20,6 +20,7 @@ use tokio::sync::{Mutex, mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
+use super::finished::Finished;
 use super::maintenance::{LONGEST_LOCK, LOST_LOCK};
 use super::protocol::{
     Answer, Detail, Done, Edited, Entries, Failure, Head, Locked, Lockout, Network, Offered,
@@ -27,7 +28,7 @@ use super::protocol::{
 };
 use super::{EdgeReport, TitleStatus, VERSION};
 use crate::Stats;
-use crate::totals::KnownMarks;
+use crate::totals::{self, finished, finished_file};
 
 mod archive;
 mod branches;
@@ -74,7 +75,6 @@ pub async fn serve(
         maintenance,
         claims: Default::default(),
         copies: Default::default(),
-        marks: Default::default(),
         loss: Default::default(),
     });
     let mut tasks = JoinSet::new();
@@ -82,10 +82,12 @@ pub async fn serve(
     tasks.spawn(server.clone().keep_indexes());
     tasks.spawn(server.clone().show_loss());
     let saved = server.copies.load(&config.data_dir).await;
-    tasks.spawn(server.clone().keep_copies_of_absent(config.data_dir, saved));
-    let Server { fleet, stats, marks, .. } = &*server;
-    tasks.spawn(crate::totals::share(fleet.clone(), stats.clone(), marks.clone()));
-    tasks.spawn(marks.clone().keep_asking(fleet.clone(), stats.clone()));
+    tasks.spawn(server.clone().keep_copies_of_absent(config.data_dir.clone(), saved));
+    let Server { fleet, stats, .. } = &*server;
+    finished_file::load(&config.data_dir, stats).await;
+    tasks.spawn(finished_file::keep_saved(config.data_dir, stats.clone()));
+    tasks.spawn(finished::share(fleet.clone(), stats.clone()));
+    tasks.spawn(totals::share(fleet.clone(), stats.clone()));
     while let Some((caller, service, send, receive)) = streams.recv().await {
         while tasks.try_join_next().is_some() {}
         if tasks.len() < MAX_STREAMS {
@@ -109,7 +111,6 @@ struct Server {
     maintenance: Mutex<()>,
     claims: claims::Claims,
     copies: copies::Kept,
-    marks: Arc<KnownMarks>,
     loss: losses::Finding,
 }
 
@@ -172,6 +173,7 @@ impl Server {
                 }
                 let draining = *self.drain.borrow();
                 let edge = EdgeReport::gather(fleet, &self.store, &self.stats, draining);
+                let mut rates = if links { self.stats.link_rates() } else { Vec::new() };
                 let mut links = if links {
                     self.stats.link_statuses(&self.stats.outcomes())
                 } else {
@@ -191,9 +193,12 @@ impl Server {
                 if detail == Detail::Live {
                     titles.retain(|title| !title.withdrawn);
                     links.truncate(WORST_LINKS);
+                    rates = links.iter().map(|link| (link.name.clone(), link.rate_bps)).collect();
                 }
                 let members = fleet.known_members();
-                reply(send, Ok(Report { edge, members, titles, links, relays, revoked })).await;
+                let finished = Finished::of(&self.stats, &titles, rates);
+                let report = Report { edge, members, titles, links, relays, revoked, finished };
+                reply(send, Ok(report)).await;
             }
             Request::Head {} => {
                 let head = |place| Head { place, members: fleet.known_members() };

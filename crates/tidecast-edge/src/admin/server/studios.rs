@@ -7,6 +7,7 @@ use tidecast_wire::pass::{Bearer, Pass};
 use tidecast_wire::proof::ProvenBlock;
 
 use super::{Server, refused};
+use crate::admin::finished::Finished;
 use crate::admin::protocol::{Answer, Failure, Passed, Report, Request, Titles};
 use crate::admin::{EdgeReport, TitleStatus};
 
@@ -62,10 +63,12 @@ impl Server {
     /// This edge's health, and its copies and counts of the caller's titles.
     pub(super) fn figures(&self, caller: &Certificate) -> Answer<Report> {
         let Self { fleet, store, stats, .. } = self;
+        let titles = visible(TitleStatus::through_restarts(fleet, store, stats), caller)?.titles;
         Ok(Report {
             edge: EdgeReport::gather(fleet, store, stats, *self.drain.borrow()).for_studio(),
             members: fleet.known_members(),
-            titles: visible(TitleStatus::through_restarts(fleet, store, stats), caller)?.titles,
+            finished: Finished::of(stats, &titles, Vec::new()),
+            titles,
             ..Report::default()
         })
     }

@@ -1,16 +1,20 @@
 //! Counts a download's bytes, and counts and logs how it ended at this edge.
 
-use tidecast_wire::message::Reported;
+use std::sync::Arc;
+
 use tidecast_wire::refusal::Refusal;
 use tidecast_wire::time::Time;
 
 use super::Session;
 use crate::base::tuning::PATIENCE;
-use crate::census::stays::{Arrival, Bytes, FirstReport, Routes};
+use crate::census::{Bytes, Routes};
 use crate::channels::shared::SharedState;
+use crate::finished::{FinishedId, Place, Ration, Record};
 use crate::links::{DownloadId, Reception};
-use crate::sessions::progress::MOST_COPIES;
 use crate::stats::Stats;
+
+/// A download takes in somewhat more than its title, and no console is believed beyond so many times that.
+const MOST_COPIES: u64 = 2;
 
 impl Session {
     pub fn is_complete(&self) -> bool {
@@ -25,53 +29,62 @@ impl Session {
         }
     }
 
-    /// Counts the new bytes of its latest report, which may be its first after a move.
-    pub(super) fn count_bytes(
-        &self,
-        now: Time,
-        (bytes, routes): (Bytes, Routes),
-        before_move: Option<Reported>,
-        stats: &Stats,
-    ) {
-        let (title, bytes) = (self.grants.title(), routes.of(bytes));
-        let totals = self.progress.mark(&title.layout);
-        if let Some((counted, earlier)) = self.counted.as_ref().zip(before_move)
-            && let Some(offered) = earlier.offered.filter(|_| stats.is_copied())
-        {
-            let most_bytes = MOST_COPIES * title.layout.length();
-            let first =
-                FirstReport { totals, routes, most_bytes, follows_first_stay: earlier.was_first };
-            let gap = counted.add_provisionally(bytes, totals);
-            let stay = DownloadId::new(&self.identity.console, title.id()).of_stay(offered);
-            stats.note_arrival(
-                stay,
-                Arrival { gap, first, mark: None, came: now, next_question: now },
-            );
-        } else {
-            stats.delivered_bytes.add(bytes.reported());
-            self.counted.iter().for_each(|counted| counted.add(bytes, totals));
-        }
+    /// Counts the new bytes of its latest report, as far as a line could have brought them.
+    pub(super) fn count_bytes(&mut self, now: Time, bytes: Bytes, routes: Routes, stats: &Stats) {
+        let line_bps = self.attachment.table().map.description().fastest_line_bps;
+        let carried = (line_bps as f64 / 8.0 * (now - self.began).as_secs_f64()) as u64;
+        let most = carried.saturating_add(MOST_COPIES * self.grants.title().layout.length());
+        let Some(counted) = &mut self.counted else { return };
+        let room = most.saturating_sub(counted.added_bytes());
+        let by_channels = bytes.0.min(room);
+        let bytes = (by_channels, bytes.1.min(room - by_channels));
+        stats.delivered_bytes.add(routes.of(bytes).reported());
+        counted.add(bytes, routes);
     }
 
     pub(super) fn count_outcome(&mut self, shared: &SharedState) {
         let (map, link) = (&self.attachment.table().map, self.attachment.link());
         let title = self.grants.title().id();
         shared.stats.end_download(title);
-        let mut counter = shared.stats.outcome_counter();
         let id = DownloadId::new(&self.identity.console, title);
         if self.progress.is_complete() {
-            let (measured, came) = self.progress.latest();
-            let tries = self.progress.earlier.map_or(0, |earlier| earlier.completions);
-            let report = |tries| id.of_completion(measured.elapsed_ms, tries);
-            let reports = (report(tries), tries.checked_sub(1).map(report));
-            let took = self.counted.as_mut().map(|counted| counted.complete(measured.elapsed_ms));
-            counter.complete(came, reports, (&self.identity.name, took), (map, link));
-            if shared.stats.is_copied() {
-                counter.uncopied.0.push(reports.0);
-                counter.uncopied.1.extend(map.path(link).map(|it| map.link(it).name.clone()));
-            }
+            self.count_finished(id, &shared.stats);
         } else if !self.progress.latest().0.is_idle && !self.identity.only_looks {
-            counter.leave((id, self.identity.name.clone()), self.began, map.clone(), link);
+            let download = (id, self.identity.name.clone());
+            shared.stats.outcome_counter().leave(download, self.began, map.clone(), link);
+        }
+    }
+
+    fn count_finished(&self, id: DownloadId, stats: &Stats) {
+        let ((measured, came), record) = (self.progress.latest(), self.record());
+        let ration = Ration {
+            console: &self.identity.console,
+            title_bytes: self.grants.title().layout.length(),
+            fastest_line_bps: self.attachment.table().map.description().fastest_line_bps,
+        };
+        let is_allowed = stats.intake().allows(came, &record, ration);
+        if is_allowed {
+            let report = |tries| id.of_completion(measured.elapsed_ms, tries);
+            let reports = (report(record.repeats), record.repeats.checked_sub(1).map(report));
+            stats.count_finished(came, record, reports);
+        }
+    }
+
+    fn record(&self) -> Record {
+        let (measured, layout) = (self.progress.latest().0, &self.grants.title().layout);
+        let (map, link) = (&self.attachment.table().map, self.attachment.link());
+        let links = map.path(link).map(|link| map.link(link).name.clone()).collect();
+        let most = MOST_COPIES * layout.length();
+        let by_channels =
+            measured.channel_packets.saturating_mul(layout.symbol_size() as u64).min(most);
+        let bytes = (by_channels, measured.unicast_bytes.min(most - by_channels));
+        Record {
+            id: FinishedId::new(&self.identity.console, &self.identity.name, &measured),
+            repeats: self.progress.earlier.map_or(0, |earlier| earlier.completions),
+            second: 0,
+            place: Arc::new(Place { title: self.identity.name.clone(), links }),
+            seconds_taken: measured.elapsed_ms.div_ceil(1000).try_into().unwrap_or(u32::MAX),
+            bytes: self.counted.as_ref().map(|it| it.by_route(bytes)).unwrap_or_default(),
         }
     }
 

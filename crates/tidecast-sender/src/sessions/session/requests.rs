@@ -14,7 +14,7 @@ use tidecast_wire::relay::RelayRequest;
 use super::{Context, Session, answer_complaint};
 use crate::base::moment::Moment;
 use crate::base::tuning::{BURST, JOIN_COST};
-use crate::census::stays::Routes;
+use crate::census::Routes;
 use crate::links::Asking;
 use crate::sessions::connections::Tell;
 use crate::sessions::silence::hold_off;
@@ -141,7 +141,7 @@ impl Session {
         let was_relayed = before_move.is_some_and(|earlier| earlier.relayed);
         let is_relayed = was_relayed || self.needs(moment.now).relayed.is_some();
         let routes = Routes { is_repeated: measured.repeater.is_some(), is_relayed };
-        self.count_bytes(moment.now, (bytes, routes), before_move, &shared.stats);
+        self.count_bytes(moment.now, bytes, routes, &shared.stats);
         self.counted.iter_mut().for_each(|it| it.report(&measured, &layout, routes, open_bps));
         if measured.silent
             && let Some(sources) = fleet_view.sources.get(&self.grants.title().id())

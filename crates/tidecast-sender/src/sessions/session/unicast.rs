@@ -77,7 +77,9 @@ impl Session {
         self.turn.has_sent |= bytes > 0;
         self.turn.owed_bits += wire_bits(bytes);
         shared.stats.unicast_bytes.add(bytes as u64);
-        shared.stats.delivered_bytes.add(bytes as u64);
+        if !self.identity.is_relay() {
+            shared.stats.delivered_bytes.add(bytes as u64);
+        }
         if self.grants.is_member() {
             shared.stats.unicast_repair_bytes.add(served.block_bytes as u64);
         }

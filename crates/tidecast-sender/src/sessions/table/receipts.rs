@@ -7,10 +7,9 @@ use tidecast_wire::refusal::Refusal;
 use tidecast_wire::time::Time;
 
 use super::{Receipt, SessionTable};
+use crate::finished::KEPT_WITHIN;
 use crate::sessions::connections::{Connections, SessionId};
 
-/// If no other edge has taken a copy by then, the console is sent to report to another.
-const LONGEST_WAIT: Duration = Duration::from_secs(2);
 const LOOK_EVERY: Duration = Duration::from_millis(5);
 
 impl SessionTable {
@@ -21,8 +20,8 @@ impl SessionTable {
         connections: &mut dyn Connections,
     ) {
         self.dismiss(now, session_id, None);
-        let (copy, until) = (self.shared.stats.next_copy(), now + LONGEST_WAIT);
-        self.receipts.push_back(Receipt { session_id, copy, until });
+        let (records, until) = (self.shared.stats.intake().made(), now + KEPT_WITHIN);
+        self.receipts.push_back(Receipt { session_id, records, until });
         self.give_receipts(now, connections);
     }
 
@@ -32,9 +31,9 @@ impl SessionTable {
         now: Time,
         connections: &mut dyn Connections,
     ) -> Option<Time> {
-        let is_due = |it: &mut Receipt| self.shared.stats.is_kept(it.copy) || now >= it.until;
-        while let Some(Receipt { session_id, copy, .. }) = self.receipts.pop_front_if(is_due) {
-            let notice = match self.shared.stats.is_kept(copy) {
+        let is_due = |it: &mut Receipt| self.shared.stats.intake().is_kept(it.records) || now >= it.until;
+        while let Some(Receipt { session_id, records, .. }) = self.receipts.pop_front_if(is_due) {
+            let notice = match self.shared.stats.intake().is_kept(records) {
                 true => Notice::Counted,
                 false => Notice::Refused {
                     reason: Refusal::NoQuorum,

@@ -1,0 +1,209 @@
+//! Keeps this edge's set of [finished downloads](tidecast_sender::finished) level with the other edges'.
+//!
+//! It offers each new record to every other edge. It also asks them in turn for whatever it lacks, which brings the
+//! records of an edge that died, and everything after a start.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidecast_fleet::{Fleet, FleetStatus, Service, rpc};
+use tidecast_net::now;
+use tidecast_sender::finished::{KEPT_WITHIN, Update};
+use tidecast_sender::stats::{Batch, Stats};
+use tidecast_wire::ids::EdgeId;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep, timeout};
+
+use super::{ANSWER_WAIT, SetUpdate, Totals, next_after};
+
+/// How often new records are offered. A console that has finished waits for that.
+const OFFER_EVERY: Duration = Duration::from_millis(25);
+/// The edges that get an offer at a time, so that the number of calls does not grow with the fleet.
+const OFFERS_AT_ONCE: usize = 3;
+/// So many records fit in one message, with the longest names.
+const RECORDS_IN_AN_OFFER: usize = 2000;
+const ASK_EVERY: Duration = Duration::from_millis(500);
+/// The most that the set's clock moves at a time. An edge that was paused was not in touch meanwhile.
+const LONGEST_STEP: Duration = Duration::from_secs(1);
+/// An answer can hold a checkpoint, whose size goes with the number of titles and links.
+const LARGEST_ANSWER: usize = 128 << 20;
+const QUESTION_WAIT: Duration = Duration::from_secs(30);
+
+struct Sharer {
+    fleet: Fleet,
+    stats: Arc<Stats>,
+    /// The batches whose consoles may still be waiting, each with when it was taken.
+    recent: VecDeque<(Instant, Batch)>,
+    peers: BTreeMap<EdgeId, Peer>,
+    calls: JoinSet<Call>,
+    last_offered: EdgeId,
+    last_asked: EdgeId,
+    /// When to ask next. There is none while a question is out, so that one checkpoint comes at a time.
+    ask_at: Option<Instant>,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Peer {
+    /// Whether its last answer came from a set. An edge of 0.6 has none.
+    has_set: Option<bool>,
+    /// The last batch that it has taken.
+    offered: u64,
+    is_being_offered: bool,
+}
+
+/// A call that has ended.
+struct Call {
+    edge: EdgeId,
+    has_set: Option<bool>,
+    /// The last batch that the edge has, if this was an offer.
+    offered: Option<u64>,
+}
+
+#[derive(Clone, Copy)]
+enum Reply {
+    /// The edge keeps what it was offered, but for any record from before this second.
+    Set { keeps_from: u32 },
+    /// It runs 0.6.
+    NoSet,
+    Failed,
+}
+
+/// Runs for as long as the edge does.
+pub(crate) async fn share(fleet: Fleet, stats: Arc<Stats>) {
+    let (me, mut last_turn) = (fleet.status().edge, Instant::now());
+    let mut sharer = Sharer {
+        fleet,
+        stats,
+        recent: VecDeque::new(),
+        peers: BTreeMap::new(),
+        calls: JoinSet::new(),
+        last_offered: me,
+        last_asked: me,
+        ask_at: Some(last_turn),
+    };
+    loop {
+        let status = sharer.fleet.status();
+        let elapsed = std::mem::replace(&mut last_turn, Instant::now()).elapsed();
+        if status.current {
+            sharer.stats.finished().advance(elapsed.min(LONGEST_STEP));
+        }
+        sharer.note_ended_calls(&status);
+        sharer.take_batch(&status);
+        (0..OFFERS_AT_ONCE).for_each(|_| sharer.offer(&status.reachable));
+        sharer.ask(&status.reachable);
+        sleep(OFFER_EVERY).await;
+    }
+}
+
+impl Sharer {
+    fn note_ended_calls(&mut self, status: &FleetStatus) {
+        while let Some(call) = self.calls.try_join_next() {
+            let Call { edge, has_set, offered } = call.expect("no call panics");
+            let peer = self.peers.entry(edge).or_default();
+            peer.has_set = has_set.or(peer.has_set);
+            match offered {
+                Some(offered) => (peer.offered, peer.is_being_offered) = (offered, false),
+                None => self.ask_at = Some(Instant::now() + ASK_EVERY),
+            }
+        }
+        // One that is away may be being upgraded.
+        for (_, peer) in self.peers.iter_mut().filter(|(edge, _)| !status.reachable.contains(edge)) {
+            peer.has_set.take_if(|has_set| !*has_set);
+        }
+        let mut others = status.sites.iter().filter(|(edge, _)| *edge != status.edge);
+        self.stats.set_has_old_edges(others.any(|(edge, _)| self.has_set(*edge) != Some(true)));
+    }
+
+    fn take_batch(&mut self, status: &FleetStatus) {
+        let batch = self.stats.take_batch(now());
+        let is_only_set = match status.reachable.is_empty() {
+            true => status.voters == [status.edge],
+            false => status.reachable.iter().all(|edge| self.has_set(*edge) == Some(false)),
+        };
+        if is_only_set {
+            self.stats.note_kept(now(), batch.number);
+        }
+        while self.recent.pop_front_if(|(taken, _)| taken.elapsed() > KEPT_WITHIN).is_some() {}
+        if !batch.records.is_empty() {
+            self.recent.push_back((Instant::now(), batch));
+        }
+    }
+
+    /// Offers the next edge that lacks any the recent records.
+    fn offer(&mut self, reachable: &[EdgeId]) {
+        let Some((_, latest)) = self.recent.back() else { return };
+        let lacks_any = |edge: &EdgeId| {
+            let peer = self.peers.get(edge).copied().unwrap_or_default();
+            peer.offered < latest.number && !peer.is_being_offered && peer.has_set != Some(false)
+        };
+        let lacking = Vec::from_iter(reachable.iter().copied().filter(lacks_any));
+        let Some(edge) = next_after(self.last_offered, &lacking) else { return };
+        self.last_offered = edge;
+        let peer = self.peers.entry(edge).or_default();
+        peer.is_being_offered = true;
+        let (before, number) = (peer.offered, latest.number);
+        let batches = self.recent.iter().filter(|(_, batch)| batch.number > before);
+        let records = Vec::from_iter(batches.flat_map(|(_, batch)| &batch.records).cloned());
+        let (fleet, stats) = (self.fleet.clone(), self.stats.clone());
+        self.calls.spawn(async move {
+            for records in records.chunks(RECORDS_IN_AN_OFFER) {
+                let offer = stats.finished().offer(records.to_vec());
+                let reply = call(&fleet, &stats, edge, &offer, ANSWER_WAIT).await;
+                if !matches!(reply, Reply::Set { keeps_from } if records[0].second >= keeps_from) {
+                    return Call { edge, has_set: reply.has_set(), offered: Some(before) };
+                }
+            }
+            stats.note_kept(now(), number);
+            Call { edge, has_set: Some(true), offered: Some(number) }
+        });
+    }
+
+    fn ask(&mut self, reachable: &[EdgeId]) {
+        let Some(edge) = next_after(self.last_asked, reachable) else { return };
+        if self.ask_at.take_if(|at| Instant::now() >= *at).is_none() {
+            return;
+        }
+        self.last_asked = edge;
+        let (fleet, stats) = (self.fleet.clone(), self.stats.clone());
+        self.calls.spawn(async move {
+            let question = stats.finished().question();
+            let reply = call(&fleet, &stats, edge, &question, QUESTION_WAIT).await;
+            Call { edge, has_set: reply.has_set(), offered: None }
+        });
+    }
+
+    fn has_set(&self, edge: EdgeId) -> Option<bool> {
+        self.peers.get(&edge)?.has_set
+    }
+}
+
+impl Reply {
+    fn has_set(self) -> Option<bool> {
+        match self {
+            Self::Set { .. } => Some(true),
+            Self::NoSet => Some(false),
+            Self::Failed => None,
+        }
+    }
+}
+
+/// Makes an offer or asks a question, and takes in the answer.
+async fn call(fleet: &Fleet, stats: &Stats, edge: EdgeId, update: &Update, patience: Duration) -> Reply {
+    let finished = Some(update.to_bytes().into());
+    // An edge of 0.6 skips the update, and answers the question with other fields.
+    let message = Totals { is_question: true, finished, ..Totals::default() };
+    let exchange = async {
+        let (mut send, mut receive) = fleet.open(edge, Service::Totals).await?;
+        rpc::send(&mut send, &message).await?;
+        rpc::receive_within(&mut receive, LARGEST_ANSWER).await
+    };
+    let Ok(Ok(SetUpdate { finished })) = timeout(patience, exchange).await else {
+        return Reply::Failed;
+    };
+    let Some(bytes) = finished else { return Reply::NoSet };
+    let Ok(answer) = Update::from_bytes(&bytes) else { return Reply::Failed };
+    let keeps_from = answer.keeps_from();
+    stats.finished().merge(answer);
+    Reply::Set { keeps_from }
+}
