@@ -30,7 +30,8 @@ const STEP_SECONDS: u32 = 20;
 const NAMED_SECONDS: u32 = 20;
 /// Beyond so many records, the oldest go into the checkpoint early. It names at most as many IDs.
 const MOST_RECORDS: usize = 300_000;
-/// The latest seconds are not compared, since their records are still on their way.
+/// Sets that both have some of the latest seconds don't compare them, since
+/// records are still on their way.
 const UNSETTLED_SECONDS: u32 = 2;
 /// A set whose clock is put forward by more than this has been out of touch.
 const LONGEST_LAG: Duration = Duration::from_secs(5);
@@ -146,10 +147,11 @@ impl FinishedSet {
         if self.checkpoint.rank() > (downloads, their_horizon) {
             answer.checkpoint = Some(self.checkpoint.clone());
         }
-        let settled = self.seconds.range(..self.second().saturating_sub(UNSETTLED_SECONDS));
-        for (second, own) in settled {
+        let settled = self.second().saturating_sub(UNSETTLED_SECONDS);
+        for (second, own) in &self.seconds {
             let is_wanted = answer.checkpoint.is_some() || *second >= their_horizon;
-            let differs = checksums.get(second) != Some(&own.checksum);
+            let differs =
+                checksums.get(second).is_none_or(|theirs| *theirs != own.checksum && *second < settled);
             if is_wanted && differs && answer.records.len() < RECORDS_IN_AN_ANSWER {
                 answer.records.extend(own.records.values().cloned());
             }

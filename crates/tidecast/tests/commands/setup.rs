@@ -180,8 +180,7 @@ fn counts_of_downloads_outlast_a_restart() {
     };
     wait_for("the download to be counted", has_counted);
     // `up` kills its edges, so they keep only what they have saved.
-    let has_saved =
-        || !work.tool("find", &["fleet", "-ignore_readdir_race", "-name", "downloads"]).is_empty();
+    let has_saved = || (0..3).any(|edge| work.has_saved_a_download(edge, "patch"));
     wait_for("the count to be saved", has_saved);
     let _up = work.restart(up);
     wait_for("the count to come back", has_counted);

@@ -240,7 +240,8 @@ fn a_removed_edges_counts_outlast_a_power_cut_and_reach_a_new_disk() {
     let is_saved_on = |edge| {
         let saved = fs::read(work.path(&format!("fleet/edge-{edge}/data/absent-edges")));
         let copies = saved.map(|it| serde_json::from_slice::<Value>(&it).unwrap());
-        copies.is_ok_and(|copies| copies["2"]["titles"]["patch"]["completed"] == 1)
+        copies.is_ok_and(|copies| copies["2"]["titles"]["patch"]["crowd"].is_object())
+            && work.has_saved_a_download(edge, "patch")
     };
     let leaving = up.children()[3];
     wait_for("the others to have its counts", || {

@@ -1,0 +1,48 @@
+#!/usr/bin/env python3
+"""Downloads are counted once though an edge is cut off from the others, killed, and started again.
+
+The edge takes last reports that it can't copy, so their consoles repeat them elsewhere (CONTROL=1: it is not cut off).
+The whole fleet then restarts, and one edge gets a new disk.
+
+Expected: `status` counts the downloads that exited 0.
+"""
+
+import shutil
+import signal
+import subprocess
+import time
+
+from counting_lib import Crowd, miscount, start_fleet
+from moving_lib import CONTROL, main, need, sh
+
+
+def cut_off(host, others):
+    drops = f"ip saddr {host} ip daddr {others} drop\nip saddr {others} ip daddr {host} drop"
+    rules = f"table ip cut {{\nchain inputs {{\ntype filter hook input priority 0;\n{drops}\n}}\n}}\n"
+    subprocess.run(["nft", "-f", "-"], input=rules, text=True, check=True)
+
+
+def case(lab):
+    start_fleet(lab, 3)
+    with Crowd([lab.program]) as crowd:
+        if not CONTROL:
+            cut_off(lab.host(0), f"{lab.host(1)}-{lab.host(2)}")
+        time.sleep(8)
+        lab.stop(0)
+        sh("nft", "flush", "ruleset")
+        lab.start(0)
+        need(lab.is_ready(), "the edge did not return")
+    if fault := miscount(lab, len(crowd.finished)):
+        return True, fault
+    lab.stop(how=signal.SIGTERM)
+    lab.start(0, 1, 2)
+    need(lab.is_ready(), "the fleet did not restart")
+    lab.stop(1, how=signal.SIGTERM)
+    shutil.rmtree("host-1/data")
+    lab.bring_up(1)
+    lab.stop(0, 2)
+    fault = miscount(lab, len(crowd.finished))
+    return bool(fault), fault or f"{len(crowd.finished)} downloads were counted"
+
+
+main(case)
