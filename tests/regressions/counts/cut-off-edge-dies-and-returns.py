@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """Downloads are counted once though an edge is cut off from the others, killed, and started again.
 
 The edge takes last reports that it can't copy, so their consoles repeat them elsewhere (CONTROL=1: it is not cut off).
@@ -12,8 +11,9 @@ import signal
 import subprocess
 import time
 
-from counting_lib import Crowd, miscount, start_fleet
-from moving_lib import CONTROL, main, need, sh
+from harness import CONTROL, need, sh, verdict
+from harness.counting import Crowd, miscount, start_fleet
+from harness.lab import Lab
 
 
 def cut_off(host, others):
@@ -45,4 +45,4 @@ def case(lab):
     return bool(fault), fault or f"{len(crowd.finished)} downloads were counted"
 
 
-main(case)
+verdict(*case(Lab()))

@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """Downloads are counted once through a rolling upgrade from 0.6 (TIDECAST_0_6), by consoles of both releases.
 
 One edge is stopped for its upgrade, and the others are killed (CONTROL=1: all are stopped).
@@ -11,8 +10,9 @@ import os
 import signal
 import time
 
-from counting_lib import Crowd, miscount, start_fleet
-from moving_lib import CONTROL, main, need
+from harness import CONTROL, need, verdict
+from harness.counting import Crowd, miscount, start_fleet
+from harness.lab import Lab
 
 
 def case(lab):
@@ -34,4 +34,4 @@ def case(lab):
     return bool(fault), fault or f"{len(crowd.finished)} downloads were counted"
 
 
-main(case)
+verdict(*case(Lab()))

@@ -3,7 +3,7 @@
 1. Four edges, and 24 consoles that each download a small title again and again.
 2. As edges.md says: run `remove-edge 0`, and then stop it (CONTROL=1: it is only stopped).
 
-Expected (bug 1126: "`Counted` waits for the witness"): `completed` is the number of downloads that exited 0.
+Expected (`Counted` waits for a copy at another edge): `completed` is the number of downloads that exited 0.
 """
 
 import os

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidecast_fleet::{Fleet, FleetStatus, Service, rpc};
+use tidecast_fleet::{Fleet, FleetStatus, Format, Service, rpc};
 use tidecast_net::now;
 use tidecast_sender::finished::{KEPT_WITHIN, Update};
 use tidecast_sender::stats::{Batch, Stats};
@@ -88,6 +88,7 @@ pub(crate) async fn share(fleet: Fleet, stats: Arc<Stats>) {
         if status.current {
             sharer.stats.finished().advance(elapsed.min(LONGEST_STEP));
         }
+        sharer.stats.set_has_old_edges(status.format < Format::V0_7);
         sharer.note_ended_calls(&status);
         sharer.take_batch(&status);
         (0..OFFERS_AT_ONCE).for_each(|_| sharer.offer(&status.reachable));
@@ -111,8 +112,6 @@ impl Sharer {
         for (_, peer) in self.peers.iter_mut().filter(|(edge, _)| !status.reachable.contains(edge)) {
             peer.has_set.take_if(|has_set| !*has_set);
         }
-        let mut others = status.sites.iter().filter(|(edge, _)| *edge != status.edge);
-        self.stats.set_has_old_edges(others.any(|(edge, _)| self.has_set(*edge) != Some(true)));
     }
 
     fn take_batch(&mut self, status: &FleetStatus) {

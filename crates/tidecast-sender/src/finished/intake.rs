@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tidecast_wire::ids::ConsoleId;
 use tidecast_wire::time::Time;
-use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+use twox_hash::XxHash3_64;
 
 use super::record::Record;
 use crate::base::places::CONNECTIONS_PER_IDENTITY;
@@ -48,8 +48,8 @@ impl Intake {
         // Each connection can finish a download that was under way, and then as many as a line carries.
         let carried = ration.fastest_line_bps / 8 * PERIOD.as_secs() / ration.title_bytes.max(1);
         let most_of_title = (1 + carried).saturating_mul(CONNECTIONS_PER_IDENTITY as u64);
-        let console = xxh3_64(ration.console.as_str().as_bytes());
-        let title = xxh3_64_with_seed(record.place.title.as_str().as_bytes(), console);
+        let console = XxHash3_64::oneshot(ration.console.as_str().as_bytes());
+        let title = XxHash3_64::oneshot_with_seed(console, record.place.title.as_str().as_bytes());
         let limits = [(title, most_of_title), (console, MOST_OF_A_CONSOLE.into())];
         limits.into_iter().all(|(key, most)| {
             let used = self.used.entry(key).or_default();

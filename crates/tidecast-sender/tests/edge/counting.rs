@@ -6,7 +6,7 @@ use tidecast_sender::finished::{FinishedSet, Sums};
 use tidecast_sender::links::DownloadId;
 use tidecast_sender::stats::Batch;
 use tidecast_wire::message::{Measurements, Reported, Request};
-use xxhash_rust::xxh3::xxh3_64_with_seed;
+use twox_hash::XxHash3_64;
 
 use crate::fleet::Fleet;
 use crate::test_shard::Told;
@@ -232,8 +232,8 @@ fn a_download_is_counted_once_though_its_edge_dies_while_it_is_cut_off() {
 fn a_repeat_does_not_count_if_an_edge_of_0_6_has_counted_the_report() {
     // What 0.6 calls the first try of that report.
     let number = fleet().shards[0].title().id().number().on_the_wire();
-    let download = xxh3_64_with_seed(b"mover", number.into());
-    let hash = xxh3_64_with_seed([1000 * LAST, 0].map(u64::to_le_bytes).as_flattened(), download);
+    let download = XxHash3_64::oneshot_with_seed(number.into(), b"mover");
+    let hash = XxHash3_64::oneshot_with_seed(download, [1000 * LAST, 0].map(u64::to_le_bytes).as_flattened());
     let report_of_old: DownloadId = minicbor::decode(&minicbor::to_vec([hash]).unwrap()).unwrap();
     for holder in [None, Some(1), Some(2)] {
         let mut fleet = fleet();

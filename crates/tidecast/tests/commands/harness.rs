@@ -140,13 +140,13 @@ impl Workdir {
         wait_for(&format!("edge {edge} to serve"), || self.health(edge) == "serving");
     }
 
-    /// The next thing that an edge says of itself. Any one status may lack a slow edge's report.
     /// Whether an edge's disk has a finished download of a title.
-    pub fn has_saved_a_download(&self, edge: usize, title: &str) -> bool {
+    pub fn has_saved_a_download(&self, edge: u16, title: &str) -> bool {
         let saved = fs::read(self.path(&format!("fleet/edge-{edge}/data/finished")));
         saved.is_ok_and(|saved| String::from_utf8_lossy(&saved).contains(title))
     }
 
+    /// The next thing that an edge says of itself. Any one status may lack a slow edge's report.
     pub fn health(&self, edge: u16) -> Value {
         let mut health = Value::Null;
         wait_for(&format!("edge {edge} to answer"), || {

@@ -1,4 +1,4 @@
-"""Shared code for the cases on counts: consoles that download again and again, and what the fleet says of them."""
+"""Consoles that download again and again, and what the fleet says of them."""
 
 import json
 import os
@@ -6,7 +6,7 @@ import subprocess
 import threading
 import time
 
-from moving_lib import need, until
+from harness import need, until
 
 SIZE = 200_000
 
