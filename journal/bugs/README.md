@@ -572,3 +572,4 @@ Each entry says how a bug showed, what caused it, what was tried and what the fi
 | [1461](bug-1461-search-for-keys-was-slow.md) | The search for keys took many seconds on a word list and on random bytes |
 | [1400](bug-1400-older-grant-defeats-a-returning-ban.md) | An `unrevoke` that began before a ban kept it from returning |
 | [1401](bug-1401-too-old-image-serves-on.md) | An image from before an upgrade took the new format for a broken archive |
+| [1480](bug-1480-relays-filling-counted-as-saved.md) | Relays' own filling counted as delivered and saved |

@@ -1,6 +1,6 @@
 # Bug 1285: two miscounts of finished downloads that stay
 
-**Found by** reasoning, in bugs [1126](bug-1126-counts-through-a-death.md) and [1132](bug-1132-what-testers-found-in-counts-and-alerts.md). **Both are still open,** and each now has a test.
+**Found by** reasoning, in bugs [1126](bug-1126-counts-through-a-death.md) and [1132](bug-1132-what-testers-found-in-counts-and-alerts.md). The first has since been [mended](../counting-downloads.md), and the second is still open.
 
 ## An edge dies while it is cut off
 
@@ -11,7 +11,7 @@ In two runs, `status` counted 171 of 169 downloads and 177 of 176. Without the k
 
 **What was weighed.** The edge could save only what a witness has, but a fleet whose edges all lose touch and then power would lose more counts than it does now. It could save the completions' names too, and take back those that others have counted. That needs a new question between edges, and was not built.
 
-**Test.** `a_download_is_counted_once_though_its_edge_dies_while_it_is_cut_off`, which is expected to fail.
+**Test.** `a_download_is_counted_once_though_its_edge_dies_while_it_is_cut_off`.
 
 ## No edge takes a last report within 8 s
 

@@ -71,7 +71,11 @@ impl Reporter {
     /// Answers an offer with where to count from.
     pub fn tell_of_earlier_edges(&self, completions: u8, outbox: &mut Outbox) {
         if self.has_moved {
-            outbox.send(Request::Moved(Reported { completions, is_latest: true, ..outbox.reported }));
+            outbox.send(Request::Moved(Reported {
+                completions,
+                is_latest: true,
+                ..outbox.reported
+            }));
         }
     }
 

@@ -48,7 +48,9 @@ fn main() {
         for (edge, mut records) in batches.into_iter().enumerate() {
             sets[edge].insert_new(&mut records);
             let offer = sets[edge].offer(records);
-            (0..EDGES).filter(|it| *it != edge).for_each(|it| costs.call(&mut sets, edge, it, &offer));
+            (0..EDGES)
+                .filter(|it| *it != edge)
+                .for_each(|it| costs.call(&mut sets, edge, it, &offer));
         }
         for edge in 0..EDGES {
             let turn = Instant::now();
@@ -56,7 +58,8 @@ fn main() {
             costs.longest_turn = costs.longest_turn.max(turn.elapsed());
         }
         for edge in 0..EDGES {
-            let (other, question) = ((edge + 1 + round as usize % (EDGES - 1)) % EDGES, sets[edge].question());
+            let (other, question) =
+                ((edge + 1 + round as usize % (EDGES - 1)) % EDGES, sets[edge].question());
             costs.call(&mut sets, edge, other, &question);
         }
         sets[0].take_unsaved().into_iter().for_each(|update| costs.save(&update));
@@ -70,7 +73,11 @@ fn main() {
     println!("File at most: {:.1} MB", megabytes(costs.largest_file_bytes));
     println!("File afterwards: {:.1} MB", megabytes(costs.file_bytes));
     println!("Written: {:.1} MB", megabytes(costs.written_bytes));
-    println!("CPU: {:.1?}, and at most {:.0?} at once", began.elapsed() / EDGES as u32, costs.longest_turn);
+    println!(
+        "CPU: {:.1?}, and at most {:.0?} at once",
+        began.elapsed() / EDGES as u32,
+        costs.longest_turn
+    );
 }
 
 impl Costs {

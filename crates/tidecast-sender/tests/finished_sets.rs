@@ -41,7 +41,8 @@ fn a_download_that_was_copied_is_counted_and_none_is_counted_twice() {
         let (mut away, mut returns_at, mut next_fault) = (None, 0, 0);
         for second in 0..700 {
             if second == next_fault && second < 400 {
-                (away, returns_at) = (Some(rng.random_range(0..EDGES)), second + rng.random_range(1..150));
+                (away, returns_at) =
+                    (Some(rng.random_range(0..EDGES)), second + rng.random_range(1..150));
                 next_fault = returns_at + 20;
             }
             if let Some(edge) = away.take_if(|_| second == returns_at) {

@@ -27,7 +27,8 @@ impl Finished {
     /// Those of these titles, and of the links in `rates`.
     pub fn of(stats: &Stats, titles: &[TitleStatus], rates: Vec<(Name, u64)>) -> Self {
         let set = stats.finished();
-        let title = |it: &TitleStatus| Some((it.name.clone(), set.sums().titles.get(&it.name)?.clone()));
+        let title =
+            |it: &TitleStatus| Some((it.name.clone(), set.sums().titles.get(&it.name)?.clone()));
         let link = |(name, rate_bps): (Name, u64)| {
             let downloads = *set.sums().links.get(&name)?;
             Some((name, Below { downloads, rate_bps }))

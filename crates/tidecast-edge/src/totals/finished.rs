@@ -63,7 +63,9 @@ struct Call {
 #[derive(Clone, Copy)]
 enum Reply {
     /// The edge keeps what it was offered, but for any record from before this second.
-    Set { keeps_from: u32 },
+    Set {
+        keeps_from: u32,
+    },
     /// It runs 0.6.
     NoSet,
     Failed,
@@ -109,7 +111,8 @@ impl Sharer {
             }
         }
         // One that is away may be being upgraded.
-        for (_, peer) in self.peers.iter_mut().filter(|(edge, _)| !status.reachable.contains(edge)) {
+        for (_, peer) in self.peers.iter_mut().filter(|(edge, _)| !status.reachable.contains(edge))
+        {
             peer.has_set.take_if(|has_set| !*has_set);
         }
     }
@@ -188,7 +191,13 @@ impl Reply {
 }
 
 /// Makes an offer or asks a question, and takes in the answer.
-async fn call(fleet: &Fleet, stats: &Stats, edge: EdgeId, update: &Update, patience: Duration) -> Reply {
+async fn call(
+    fleet: &Fleet,
+    stats: &Stats,
+    edge: EdgeId,
+    update: &Update,
+    patience: Duration,
+) -> Reply {
     let finished = Some(update.to_bytes().into());
     // An edge of 0.6 skips the update, and answers the question with other fields.
     let message = Totals { is_question: true, finished, ..Totals::default() };

@@ -47,7 +47,13 @@ impl Counted {
         let title = lock(&census.titles).named(title);
         let link = lock(&census.links).named(link);
         let (added, first_routes) = Default::default();
-        Self { crowds: [title, link], added, first_routes, part: Part::Unmeasured, measured: [0; 3] }
+        Self {
+            crowds: [title, link],
+            added,
+            first_routes,
+            part: Part::Unmeasured,
+            measured: [0; 3],
+        }
     }
 
     pub fn move_to(&mut self, census: &Census, link: &Name) {

@@ -78,8 +78,7 @@ impl Crowds {
     pub fn named(&mut self, name: &Name) -> Arc<Mutex<Crowd>> {
         // Consoles can wait for any name, so those that came to nothing are forgotten.
         if self.by_name.len() > self.prune_at {
-            self.by_name
-                .retain(|_, it| Arc::strong_count(it) > 1 || *lock(it) != Crowd::default());
+            self.by_name.retain(|_, it| Arc::strong_count(it) > 1 || *lock(it) != Crowd::default());
             self.prune_at = 2 * self.by_name.len();
         }
         self.by_name.entry(name.clone()).or_default().clone()

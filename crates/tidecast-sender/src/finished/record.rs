@@ -66,6 +66,9 @@ fn encode_place<C, W: encode::Write>(
     Place::encode(place, encoder, context)
 }
 
-fn decode_place<C>(decoder: &mut Decoder<'_>, context: &mut C) -> Result<Arc<Place>, decode::Error> {
+fn decode_place<C>(
+    decoder: &mut Decoder<'_>,
+    context: &mut C,
+) -> Result<Arc<Place>, decode::Error> {
     Place::decode(decoder, context).map(Arc::new)
 }

@@ -150,8 +150,9 @@ impl FinishedSet {
         let settled = self.second().saturating_sub(UNSETTLED_SECONDS);
         for (second, own) in &self.seconds {
             let is_wanted = answer.checkpoint.is_some() || *second >= their_horizon;
-            let differs =
-                checksums.get(second).is_none_or(|theirs| *theirs != own.checksum && *second < settled);
+            let differs = checksums
+                .get(second)
+                .is_none_or(|theirs| *theirs != own.checksum && *second < settled);
             if is_wanted && differs && answer.records.len() < RECORDS_IN_AN_ANSWER {
                 answer.records.extend(own.records.values().cloned());
             }
@@ -179,7 +180,8 @@ impl FinishedSet {
             Some(records) if records.is_empty() => None,
             Some(records) => Some(self.offer(records)),
             None => {
-                let records = self.seconds.values().flat_map(|it| it.records.values()).cloned().collect();
+                let records =
+                    self.seconds.values().flat_map(|it| it.records.values()).cloned().collect();
                 let checkpoint = Some(self.checkpoint.clone());
                 Some(Update { checkpoint, ..self.offer(records) })
             }
@@ -218,7 +220,8 @@ impl FinishedSet {
         if *copies == 1 {
             self.sums.add(&record);
         }
-        second.checksum = second.checksum.wrapping_add(record.id.0.rotate_left(record.repeats.into()));
+        second.checksum =
+            second.checksum.wrapping_add(record.id.0.rotate_left(record.repeats.into()));
         self.unsaved.iter_mut().for_each(|unsaved| unsaved.push(record.clone()));
         second.records.insert(key, record);
     }
@@ -251,7 +254,9 @@ impl FinishedSet {
                 checkpoint.sums.add(&record);
                 // An edge whose clock was behind may have made it a moment ago.
                 let is_overdue = record.second.saturating_add(STEP_SECONDS) < horizon;
-                checkpoint.named.push((if is_overdue { horizon } else { record.second }, record.id));
+                checkpoint
+                    .named
+                    .push((if is_overdue { horizon } else { record.second }, record.id));
             } else {
                 self.copies.entry(record.id).and_modify(|copies| *copies -= 1);
             }
@@ -280,7 +285,10 @@ impl FinishedSet {
         self.sums = checkpoint.sums.clone();
         self.checkpoint = checkpoint;
         self.forget_saved();
-        seconds.into_values().flat_map(|it| it.records.into_values()).for_each(|record| self.insert(record));
+        seconds
+            .into_values()
+            .flat_map(|it| it.records.into_values())
+            .for_each(|record| self.insert(record));
     }
 }
 

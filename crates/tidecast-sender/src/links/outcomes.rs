@@ -37,7 +37,9 @@ const MOST_DOWNLOADS: usize = 500_000;
 const MOST_SAVED: usize = 10_000;
 
 /// A hash of a console's identity and its title.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Encode, Decode, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Encode, Decode, Serialize, Deserialize,
+)]
 pub struct DownloadId {
     /// The XXH3 of the identity, seeded with the title's number.
     #[n(0)]
@@ -274,11 +276,8 @@ impl OutcomeCounter {
 
     /// What to keep through a restart. `origin` is when the edge's clock began, since 1970.
     pub fn save(&self, origin: Duration) -> SavedOutcomes {
-        let departed = |is_counted| {
-            self.awaited
-                .iter()
-                .filter(move |(_, it)| it.has_failed() == is_counted)
-        };
+        let departed =
+            |is_counted| self.awaited.iter().filter(move |(_, it)| it.has_failed() == is_counted);
         let awaited =
             departed(true).chain(departed(false)).take(MOST_SAVED).map(|(id, it)| SavedFailure {
                 is_counted: it.has_failed(),
@@ -296,13 +295,8 @@ impl OutcomeCounter {
         for SavedFailure { id, title, links, times, is_counted } in saved.awaited {
             let ([began, left], links) =
                 (times.map(|time| Time(time.saturating_sub(origin))), Links::Named(links));
-            let download = Awaited {
-                title,
-                began,
-                left,
-                links,
-                rounds: if is_counted { ROUNDS } else { 0 },
-            };
+            let download =
+                Awaited { title, began, left, links, rounds: if is_counted { ROUNDS } else { 0 } };
             // The other edges may have forgotten by now that it came to them.
             if !is_counted && now - left >= AWAITED {
                 continue;

@@ -58,7 +58,13 @@ impl Progress {
 
     /// Takes in a report of a console that has had layers of `open_bps` open to it. Returns the bytes that it has
     /// not reported to any edge before.
-    pub fn report(&mut self, now: Time, new: Measurements, layout: &Layout, open_bps: u64) -> Bytes {
+    pub fn report(
+        &mut self,
+        now: Time,
+        new: Measurements,
+        layout: &Layout,
+        open_bps: u64,
+    ) -> Bytes {
         self.has_ever_found_line |= new.path.has_found_line;
         let elapsed = now - std::mem::replace(&mut self.at, now);
         let since = |channel_packets, unicast_bytes| {

@@ -39,7 +39,12 @@ fn come_as(fleet: &mut Fleet, edge: usize, console: &str) {
 /// What a console says that has sent so many reports.
 fn moved(sent: u64) -> Option<Reported> {
     let completions = (sent == LAST).into();
-    Some(Reported { unicast_bytes: sent * STEP, completions, is_latest: true, ..Reported::default() })
+    Some(Reported {
+        unicast_bytes: sent * STEP,
+        completions,
+        is_latest: true,
+        ..Reported::default()
+    })
 }
 
 /// What one of 0.6 says, of whose reports so many were acknowledged.
@@ -116,7 +121,11 @@ fn a_report_whose_acknowledgement_dies_with_its_edge_is_counted_once() {
             let case = format!("{read} were read, and it says {earlier:?}");
             assert!(counted_bytes(&mut fleet) <= 4 * STEP, "{case}");
             report(&mut fleet, 1, LAST);
-            assert_eq!(level(&mut fleet).titles[&title_name(0)].bytes.total(), LAST * STEP, "{case}");
+            assert_eq!(
+                level(&mut fleet).titles[&title_name(0)].bytes.total(),
+                LAST * STEP,
+                "{case}"
+            );
         }
     }
 }
@@ -220,7 +229,9 @@ fn a_download_is_counted_once_though_its_edge_dies_while_it_is_cut_off() {
         come(&mut fleet, 1, moved(LAST));
         report(&mut fleet, 1, LAST);
         copy(&mut fleet, 1, 2);
-        (1..3).for_each(|it| fleet.edge(it).stats.finished().advance(Duration::from_secs(seconds_down)));
+        (1..3).for_each(|it| {
+            fleet.edge(it).stats.finished().advance(Duration::from_secs(seconds_down))
+        });
 
         *fleet.edge(0).stats.finished() = FinishedSet::default();
         fleet.edge(0).stats.finished().merge(disk);
@@ -233,7 +244,10 @@ fn a_repeat_does_not_count_if_an_edge_of_0_6_has_counted_the_report() {
     // What 0.6 calls the first try of that report.
     let number = fleet().shards[0].title().id().number().on_the_wire();
     let download = XxHash3_64::oneshot_with_seed(number.into(), b"mover");
-    let hash = XxHash3_64::oneshot_with_seed(download, [1000 * LAST, 0].map(u64::to_le_bytes).as_flattened());
+    let hash = XxHash3_64::oneshot_with_seed(
+        download,
+        [1000 * LAST, 0].map(u64::to_le_bytes).as_flattened(),
+    );
     let report_of_old: DownloadId = minicbor::decode(&minicbor::to_vec([hash]).unwrap()).unwrap();
     for holder in [None, Some(1), Some(2)] {
         let mut fleet = fleet();
@@ -269,7 +283,8 @@ fn one_console_counts_for_no_more_than_its_lines_could_carry() {
 
     for nth in 0..1500 {
         come_as(&mut fleet, 0, "liar");
-        fleet.shards[0].say(0, Request::Report(Measurements { missing_blocks: 0, ..boast(nth + 1) }));
+        fleet.shards[0]
+            .say(0, Request::Report(Measurements { missing_blocks: 0, ..boast(nth + 1) }));
     }
     let before = level(&mut fleet);
     assert!((1..=1000).contains(&before.downloads), "{}", before.downloads);

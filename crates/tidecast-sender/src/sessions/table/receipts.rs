@@ -31,7 +31,8 @@ impl SessionTable {
         now: Time,
         connections: &mut dyn Connections,
     ) -> Option<Time> {
-        let is_due = |it: &mut Receipt| self.shared.stats.intake().is_kept(it.records) || now >= it.until;
+        let is_due =
+            |it: &mut Receipt| self.shared.stats.intake().is_kept(it.records) || now >= it.until;
         while let Some(Receipt { session_id, records, .. }) = self.receipts.pop_front_if(is_due) {
             let notice = match self.shared.stats.intake().is_kept(records) {
                 true => Notice::Counted,
