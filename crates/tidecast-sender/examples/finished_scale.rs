@@ -52,9 +52,9 @@ fn main() {
                 .filter(|it| *it != edge)
                 .for_each(|it| costs.call(&mut sets, edge, it, &offer));
         }
-        for edge in 0..EDGES {
+        for set in &mut sets {
             let turn = Instant::now();
-            sets[edge].advance(Duration::from_secs(1) / ROUNDS as u32);
+            set.advance(Duration::from_secs(1) / ROUNDS as u32);
             costs.longest_turn = costs.longest_turn.max(turn.elapsed());
         }
         for edge in 0..EDGES {
