@@ -13,7 +13,6 @@ use tidecast_wire::refusal::Refusal;
 use tidecast_wire::time::Time;
 use tidecast_wire::title_id::TitleId;
 
-pub use self::finished::Batch;
 pub use crate::base::admissions::Admissions;
 pub use crate::base::count::Count;
 use crate::base::faults::Faults;

@@ -9,8 +9,8 @@ use std::time::Duration;
 
 use tidecast_fleet::{Fleet, FleetStatus, Format, Service, rpc};
 use tidecast_net::now;
-use tidecast_sender::finished::{KEPT_WITHIN, Update};
-use tidecast_sender::stats::{Batch, Stats};
+use tidecast_sender::finished::{Batch, KEPT_WITHIN, Update};
+use tidecast_sender::stats::Stats;
 use tidecast_wire::ids::EdgeId;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};

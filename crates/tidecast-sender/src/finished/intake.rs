@@ -31,6 +31,15 @@ pub(crate) struct Intake {
     period_ends: Time,
 }
 
+/// The records that an edge has made since the last batch.
+#[derive(Clone, Debug)]
+pub struct Batch {
+    /// How many it has made in all, by which it is told that another edge has them.
+    pub number: u64,
+    /// They are in this edge's set.
+    pub records: Vec<Record>,
+}
+
 /// Bounds how often a console can have finished a title.
 #[derive(Clone, Copy)]
 pub(crate) struct Ration<'a> {

@@ -11,7 +11,7 @@ mod set;
 mod sums;
 
 pub(crate) use credits::Credits;
-pub use intake::KEPT_WITHIN;
+pub use intake::{Batch, KEPT_WITHIN};
 pub(crate) use intake::{Intake, Ration};
 pub use record::{FinishedId, Place, Record};
 pub use set::{FinishedSet, Update};

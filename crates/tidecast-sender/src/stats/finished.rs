@@ -7,17 +7,8 @@ use tidecast_wire::time::Time;
 
 use super::Stats;
 use crate::base::lock::lock;
-use crate::finished::{FinishedSet, Intake, Record, Sums};
+use crate::finished::{Batch, FinishedSet, Intake, Record, Sums};
 use crate::links::DownloadId;
-
-/// The records that an edge has made since the last batch.
-#[derive(Clone, Debug)]
-pub struct Batch {
-    /// What to pass to [`Stats::note_kept`] once another edge has them.
-    pub number: u64,
-    /// They are in this edge's set.
-    pub records: Vec<Record>,
-}
 
 impl Stats {
     /// The whole fleet's finished downloads, as far as this edge has heard.

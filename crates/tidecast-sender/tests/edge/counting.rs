@@ -2,9 +2,8 @@
 
 use std::time::Duration;
 
-use tidecast_sender::finished::{FinishedSet, Sums};
+use tidecast_sender::finished::{Batch, FinishedSet, Sums};
 use tidecast_sender::links::DownloadId;
-use tidecast_sender::stats::Batch;
 use tidecast_wire::message::{Measurements, Reported, Request};
 use twox_hash::XxHash3_64;
 
