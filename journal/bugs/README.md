@@ -573,3 +573,4 @@ Each entry says how a bug showed, what caused it, what was tried and what the fi
 | [1400](bug-1400-older-grant-defeats-a-returning-ban.md) | An `unrevoke` that began before a ban kept it from returning |
 | [1401](bug-1401-too-old-image-serves-on.md) | An image from before an upgrade took the new format for a broken archive |
 | [1480](bug-1480-relays-filling-counted-as-saved.md) | Relays' own filling counted as delivered and saved |
+| [1440](bug-1440-uncopyable-file-replaced-a-save.md) | On a disk with no hard links, a file that can't be copied replaced a new save |

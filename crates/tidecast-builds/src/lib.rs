@@ -44,7 +44,9 @@ pub use update::{Onto, Replaced, Stage, put_back};
 #[doc(hidden)]
 pub mod internals {
     pub use crate::compression::compress;
-    pub use crate::disk::{Change, Disk, FileStat, Folder, Proven, Room, Stat, Traces, User};
+    pub use crate::disk::{
+        Change, Disk, FileStat, Folder, Proven, Room, Stat, Traces, Uncopyable, User,
+    };
     pub use crate::manifest::{Draft, Kind, Manifest, hash_piece};
     pub use crate::pack::{Buffers, Copy, Extent, Recipe, Table};
     pub use crate::update::{PiecesTable, Request, Source, preload, put_back_on, update};

@@ -1,18 +1,21 @@
 //! Moves a file out of the work folder on a disk whose only way to take a free name is to create it.
 //!
-//! The new file is filled under a lease, so a game that opens it meanwhile waits, and then writes last.
+//! The new file is filled under a lease, so a game that opens it meanwhile waits, and then writes last. Where
+//! Linux gives no lease, as on another user's mount, it is only added to, which overwrites nothing of the game's.
 //! A note in the work folder names the copy until it is whole.
 
 use std::fs::File;
 use std::io::{self, ErrorKind, Write};
-use std::os::unix::fs::{FileExt, MetadataExt};
+use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 
 use cap_std::fs::{Dir, OpenOptions};
-use tidecast_console::lease::{Lease, is_open_elsewhere};
+use tidecast_console::lease::Lease;
 
 use super::operations::GoOn;
 use super::records::if_present;
+use super::spare::Spare;
+use super::users;
 
 /// A folder, and a name in it.
 pub type Place<'a> = (&'a Dir, &'a str);
@@ -22,77 +25,109 @@ pub const NOTE: &str = ".tidecast/copying";
 pub const ASIDE: &str = ".tidecast/discarding";
 /// So much is written and synced at a time, which is soon done even on a memory card.
 const STEP: u64 = 8 << 20;
-/// So much of each end of an unfinished copy is compared. That is all of any file that a repair would keep.
-const COMPARED: u64 = 32 << 20;
 
-/// Returns false, with nothing changed, for what only a rename can move. `paths` lead from `top` to the places.
-/// A long copy asks now and then whether to `go_on`, and fails if not.
+/// Why only a rename could move a file. That might replace a save, unless the name is a [`Spare`].
+#[derive(Clone, Copy, Debug, PartialEq, thiserror::Error)]
+pub enum Uncopyable {
+    /// A program would go on writing to the original.
+    #[error("it is open, and this disk can only move it by a copy")]
+    Open,
+    /// It has a bad sector, its mode keeps it shut, or it is a pipe or a device.
+    #[error("it can't be read, and this disk can only move it by a copy")]
+    Unreadable,
+}
+
+impl Uncopyable {
+    /// The reason, if that is why a move failed.
+    pub fn of(error: &io::Error) -> Option<Self> {
+        error.get_ref()?.downcast_ref().copied()
+    }
+}
+
+impl From<Uncopyable> for io::Error {
+    fn from(why: Uncopyable) -> Self {
+        Self::other(why)
+    }
+}
+
+/// `paths` lead from `top` to the places. A long copy asks now and then whether to `go_on`, and fails if not.
+/// A file that is [`Uncopyable`] stays where it is.
 pub fn move_by_copy(
     top: &Dir,
     paths: [&str; 2],
     (from, to): (Place, Place),
     go_on: GoOn,
-) -> io::Result<bool> {
-    let source = from.0.symlink_metadata(from.1)?.is_file().then(|| from.0.open(from.1).ok());
-    let Some(source) = source.flatten().map(|it| Arc::new(it.into_std())) else { return Ok(false) };
-    // A program that has it open would go on writing to the original.
-    let Ok(lease) = Lease::take(source.clone()) else { return Ok(false) };
-    let owner = source.metadata()?.uid();
-    let create = || to.0.open_with(to.1, OpenOptions::new().write(true).create_new(true));
-    let file = match write_note(top, paths).and_then(|it| (it == owner).then(create).transpose()) {
-        Ok(Some(file)) => file.into_std(),
-        unmade => return if_present(top.remove_file(NOTE)).and(unmade).map(|_| false),
+) -> io::Result<()> {
+    let found = from.0.symlink_metadata(from.1)?;
+    if found.is_symlink() {
+        to.0.symlink_contents(from.0.read_link_contents(from.1)?, to.1)?;
+        return from.0.remove_file(from.1);
+    }
+    let source = found.is_file().then(|| from.0.open(from.1).ok()).flatten();
+    let source = Arc::new(source.ok_or(Uncopyable::Unreadable)?.into_std());
+    let lease = lease_if_any(&source).map_err(|_| Uncopyable::Open)?;
+    let file = match write_note(top, paths).and_then(|()| create(to)) {
+        Ok(file) => file,
+        Err(error) => return if_present(top.remove_file(NOTE)).and(Err(error)),
     };
-    match fill(file, &source, go_on) {
-        Ok(true) => {
-            let _some_disks_refuse = to.0.open(".").and_then(|folder| folder.sync_all());
-            from.0.remove_file(from.1).and(top.remove_file(NOTE)).map(|()| true)
-        }
-        unfinished => {
-            // It would keep this thread too from opening the original.
-            drop(lease);
-            undo_unfinished(top).and(unfinished)
-        }
+    if let Err(error) = fill(file, &source, go_on) {
+        // It would keep this thread too from opening the original.
+        drop(lease);
+        return undo_unfinished(top).and(Err(error));
+    }
+    let _some_disks_refuse = to.0.open(".").and_then(|folder| folder.sync_all());
+    from.0.remove_file(from.1).and(top.remove_file(NOTE))
+}
+
+/// Fails if the file is open elsewhere. It is `None` if Linux won't tell.
+fn lease_if_any(file: &Arc<File>) -> io::Result<Option<Lease>> {
+    match Lease::take(file.clone()) {
+        Err(error) if error.kind() == ErrorKind::WouldBlock => Err(error),
+        lease => Ok(lease.ok()),
     }
 }
 
-/// Returns false if `source` can't be read.
-fn fill(file: File, source: &File, go_on: GoOn) -> io::Result<bool> {
+fn create((folder, name): Place) -> io::Result<File> {
+    Ok(folder.open_with(name, OpenOptions::new().append(true).create_new(true))?.into_std())
+}
+
+fn fill(file: File, source: &File, go_on: GoOn) -> io::Result<()> {
     let (file, found) = (Arc::new(file), source.metadata()?);
-    let lease = Lease::take(file.clone()).map_err(|_| ErrorKind::AlreadyExists)?;
+    let lease = lease_if_any(&file).map_err(|_| ErrorKind::AlreadyExists)?;
     if file.metadata()?.len() > 0 {
         return Err(ErrorKind::AlreadyExists.into());
     }
     let _some_disks_have_none = file.set_permissions(found.permissions());
+    let has_met_writer = || lease.as_ref().is_some_and(Lease::has_met_writer);
     let mut copy = || {
         let mut buffer = Vec::new();
         for at in (0..found.len().max(1)).step_by(STEP as usize) {
             buffer.resize(STEP.min(found.len() - at) as usize, 0);
-            if source.read_exact_at(&mut buffer, at).is_err() {
-                return Ok(false);
-            } else if at > 0 && !go_on() {
+            source.read_exact_at(&mut buffer, at).map_err(|_| Uncopyable::Unreadable)?;
+            if at > 0 && !go_on() {
                 return Err(ErrorKind::Interrupted.into());
-            } else if at > 0 && lease.has_met_writer() {
-                // Linux would let it in before a long copy is whole.
+            }
+            // Linux would let a writer in before a long copy is whole.
+            let is_awaited = at > 0 && has_met_writer();
+            if is_awaited || file.metadata()?.len() != at {
                 return Err(ErrorKind::AlreadyExists.into());
             }
+            // Linux appends these even if a game has moved the end since.
             file.write_all_at(&buffer, at).and_then(|()| file.sync_all())?;
         }
-        Ok(true)
+        Ok(())
     };
     let outcome = copy();
-    if !matches!(outcome, Ok(true)) && !lease.has_met_writer() {
+    if outcome.is_err() && lease.is_some() && !has_met_writer() {
         let _it_may_hold_anything = file.set_len(0);
     }
     outcome
 }
 
-/// Returns the owner that the disk gives a new file.
-fn write_note(top: &Dir, paths: [&str; 2]) -> io::Result<u32> {
+fn write_note(top: &Dir, paths: [&str; 2]) -> io::Result<()> {
     let mut note = top.create(NOTE)?.into_std();
     note.write_all(paths.join("\0").as_bytes())?;
-    note.sync_all()?;
-    Ok(note.metadata()?.uid())
+    note.sync_all()
 }
 
 /// Removes the start of a copy that a failure, a kill or a power cut has left. Its original is still there.
@@ -107,13 +142,24 @@ pub fn undo_unfinished(top: &Dir) -> io::Result<()> {
         if !top.exists(ASIDE) && is_start(to) {
             top.rename(to, top, ASIDE)?;
         }
-        // If the name is taken again, the game has saved over this one.
-        if top.exists(ASIDE) && !is_start(ASIDE) && !top.exists(to) {
-            top.rename(ASIDE, top, to)?;
+        if top.exists(ASIDE) && !is_start(ASIDE) {
+            give_back(top, to)?;
         }
     }
     if_present(top.remove_file(ASIDE))?;
     top.remove_file(NOTE)
+}
+
+/// Returns a save that was taken for the start of a copy, under its own name if it can have that.
+fn give_back(top: &Dir, path: &str) -> io::Result<()> {
+    let copy = || {
+        let save = Arc::new(top.open(ASIDE)?.into_std());
+        if users::has_others(&save) {
+            return Err(Uncopyable::Open.into());
+        }
+        fill(create((top, path))?, &save, &mut || true)
+    };
+    copy().or_else(|_| top.rename(ASIDE, top, Spare::beside(path).path()))
 }
 
 /// Whether the file at `path` is a start of `whole` that nobody has open, or `None` if either can't be read.
@@ -123,23 +169,24 @@ fn is_idle_start(top: &Dir, path: &str, whole: &str) -> Option<bool> {
         Some((top.open(path).ok()?.into_std(), length))
     };
     let ((start, length), (whole, whole_length)) = open(path).zip(open(whole))?;
-    let (head, tail) = (COMPARED.min(length), length.saturating_sub(COMPARED).max(COMPARED));
-    for range in [0..head, tail..length] {
-        for at in range.clone().step_by(STEP as usize) {
-            let read = |file: &File| {
-                let mut bytes = vec![0; STEP.min(range.end - at) as usize];
-                file.read_exact_at(&mut bytes, at).ok().map(|()| bytes)
-            };
-            if read(&start)? != read(&whole)? {
-                return Some(false);
-            }
+    if length >= whole_length {
+        return Some(false);
+    }
+    for at in (0..length).step_by(STEP as usize) {
+        let read = |file: &File| {
+            let mut bytes = vec![0; STEP.min(length - at) as usize];
+            file.read_exact_at(&mut bytes, at).ok().map(|()| bytes)
+        };
+        if read(&start)? != read(&whole)? {
+            return Some(false);
         }
     }
-    Some(length < whole_length && !is_open_elsewhere(start))
+    Some(!users::has_others(&Arc::new(start)))
 }
 
 #[cfg(test)]
 mod tests {
+    use std::os::unix::fs::MetadataExt;
     use std::thread;
     use std::time::{Duration, Instant};
 
@@ -157,11 +204,11 @@ mod tests {
         (folder, top)
     }
 
-    fn copy(top: &Dir, go_on: GoOn) -> Result<bool, ErrorKind> {
+    fn copy(top: &Dir, go_on: GoOn) -> Result<(), ErrorKind> {
         let began = Instant::now();
         let outcome = move_by_copy(top, PATHS, ((top, PATHS[0]), (top, PATHS[1])), go_on);
         assert!(began.elapsed() < Duration::from_secs(44), "it has waited for a lease to end");
-        let is_moved = matches!(outcome, Ok(true));
+        let is_moved = outcome.is_ok();
         assert_eq!(top.read_dir(".tidecast").unwrap().count(), usize::from(!is_moved));
         outcome.map_err(|error| error.kind())
     }
@@ -171,9 +218,9 @@ mod tests {
         for length in [0, 8, STEP, STEP + 1] {
             let (_folder, top) = &with_staged(length);
             let (bytes, open) = (top.read(PATHS[0]).unwrap(), top.open(PATHS[0]).unwrap());
-            assert!(copy(top, &mut || true) == Ok(false) && !top.exists("slot"));
+            assert!(copy(top, &mut || true) == Err(ErrorKind::Other) && !top.exists("slot"));
             drop(open);
-            assert!(copy(top, &mut || true) == Ok(true) && top.read("slot").unwrap() == bytes);
+            assert!(copy(top, &mut || true) == Ok(()) && top.read("slot").unwrap() == bytes);
         }
     }
 
@@ -211,7 +258,7 @@ mod tests {
                     true
                 })
             });
-            assert_eq!(outcome, if is_saving { Err(ErrorKind::AlreadyExists) } else { Ok(true) });
+            assert_eq!(outcome, if is_saving { Err(ErrorKind::AlreadyExists) } else { Ok(()) });
             assert_eq!(top.read("slot").unwrap() == b"level 57", is_saving);
         }
     }
@@ -232,16 +279,46 @@ mod tests {
     }
 
     #[test]
-    fn the_start_of_a_long_copy_is_removed_unless_it_was_added_to_or_is_open() {
-        for (end, is_open, is_kept) in [(0, false, false), (1, false, true), (0, true, true)] {
-            let (_folder, top) = &with_staged(4 * COMPARED);
+    fn the_start_of_a_long_copy_is_removed_unless_it_was_changed_or_is_open() {
+        const LENGTH: u64 = 9 * STEP;
+        for (at, byte, is_open, is_kept) in [
+            (LENGTH, 0, false, false),
+            (LENGTH, 1, false, true),
+            (LENGTH / 2, 1, false, true),
+            (LENGTH, 0, true, true),
+        ] {
+            let (_folder, top) = &with_staged(LENGTH + STEP);
             write_note(top, PATHS).unwrap();
             let left = top.create("slot").unwrap().into_std();
-            left.write_all_at(b"template", 0).unwrap();
-            left.write_all_at(&[end], 3 * COMPARED).unwrap();
+            left.write_all_at(b"template", 0).and_then(|()| left.set_len(LENGTH)).unwrap();
+            left.write_all_at(&[byte], at).unwrap();
             let _open = is_open.then_some(left);
             undo_unfinished(top).unwrap();
-            assert_eq!(top.exists("slot"), is_kept);
+            assert_eq!(top.exists("slot"), is_kept, "{byte} at {at}");
         }
+    }
+
+    #[test]
+    fn a_save_that_was_taken_for_the_start_of_a_copy_is_kept_beside_a_later_one() {
+        let (folder, top) = &with_staged(8);
+        write_note(top, PATHS).unwrap();
+        top.write(ASIDE, "level 56").and_then(|()| top.write("slot", "level 57")).unwrap();
+        undo_unfinished(top).unwrap();
+        let files = folder.path().read_dir().unwrap().map(|it| it.unwrap().path());
+        let mut saves = Vec::from_iter(files.filter_map(|it| std::fs::read_to_string(it).ok()));
+        saves.sort();
+        assert_eq!(saves, ["level 56", "level 57"]);
+        assert_eq!(top.read_to_string("slot").unwrap(), "level 57");
+    }
+
+    #[test]
+    fn a_link_is_moved_by_making_it_anew() {
+        let (_folder, top) = &with_staged(0);
+        top.remove_file(PATHS[0]).and_then(|()| top.symlink_contents("/mods", PATHS[0])).unwrap();
+        top.write("slot", "level 57").unwrap();
+        assert_eq!(copy(top, &mut || true), Err(ErrorKind::AlreadyExists));
+        top.remove_file("slot").unwrap();
+        assert_eq!(copy(top, &mut || true), Ok(()));
+        assert_eq!(top.read_link_contents("slot").unwrap().to_str(), Some("/mods"));
     }
 }

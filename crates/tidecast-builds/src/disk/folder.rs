@@ -15,11 +15,12 @@ use rustix::io::Errno;
 use tidecast_console::proof::{Proof, Synced};
 use twox_hash::XxHash3_64;
 
+use super::copies::{self, Uncopyable};
 use super::moves::{self, move_if_free};
 use super::operations::{Change, Disk, FileStat, GoOn, Proven, Room, Stat, Traces, User};
 use super::parents::Parents;
 use super::records::{self, if_present, replace};
-use super::{copies, extents, users};
+use super::{extents, users};
 use crate::error::{Error, Result, cant};
 use crate::manifest::{WORK, parent};
 
@@ -180,7 +181,12 @@ impl Folder {
             Change::MakeFolder | Change::Link(_) => ("make", path),
             Change::Remove | Change::RemoveIfEmpty => ("remove", path),
         };
-        self.apply(path, change, go_on).map_err(cant(action, subject))
+        self.apply(path, change, go_on).map_err(|cause| match Uncopyable::of(&cause) {
+            Some(Uncopyable::Open) => {
+                Error::InUse { path: subject.into(), program: "another program".into() }
+            }
+            _ => cant(action, subject)(cause),
+        })
     }
 
     fn apply(&mut self, path: &str, change: Change, go_on: GoOn) -> io::Result<()> {

@@ -7,10 +7,13 @@ mod moves;
 mod operations;
 mod parents;
 mod records;
+mod spare;
 pub mod users;
 
+pub use copies::Uncopyable;
 pub use folder::Folder;
 pub use operations::{
     Change, Disk, FileStat, GoOn, Proven, Room, Stat, Traces, User, Walk, is_folder, read_stream,
     remove_all,
 };
+pub use spare::{Spare, aside};

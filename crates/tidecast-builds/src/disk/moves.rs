@@ -6,7 +6,6 @@ use std::path::Path;
 use cap_std::fs::Dir;
 use rustix::fs::{AtFlags, RenameFlags, linkat, renameat_with};
 use rustix::io::Errno;
-use tidecast_console::lease::Lease;
 
 use super::copies::{ASIDE, NOTE, Place, move_by_copy};
 use super::operations::GoOn;
@@ -23,13 +22,14 @@ pub fn move_if_free(
 ) -> io::Result<()> {
     match rename_if_free(from, to) {
         None => {
-            let rename = || from.0.rename(from.1, to.0, to.1);
-            let copy = || move_by_copy(top, paths, (from, to), go_on);
-            match Path::new(paths[1]).starts_with(WORK) {
-                false => move_by_link(from, to, || link(from, to), copy, rename),
-                // To unlink a name in the game could delete a save that has just taken it.
-                true => look_and_rename(to, rename),
+            // No game makes names there. To unlink its own name could delete a save that has just taken that.
+            if Path::new(paths[1]).starts_with(WORK) {
+                return match if_present(to.0.symlink_metadata(to.1))? {
+                    Some(_) => Err(Errno::EXIST.into()),
+                    None => from.0.rename(from.1, to.0, to.1),
+                };
             }
+            move_by_link(from, || link(from, to), || move_by_copy(top, paths, (from, to), go_on))
         }
         Some(Err(Errno::XDEV)) => {
             let why = "it is on another mount than the rest of the game";
@@ -43,8 +43,7 @@ pub fn move_if_free(
 pub fn take_copies(top: &Dir) -> io::Result<bool> {
     let (from, to) = ((top, NOTE), (top, ASIDE));
     top.create(NOTE)?;
-    let has_no_other_way = rename_if_free(from, to).is_none() && link(from, to).is_err();
-    let is_copied = has_no_other_way && Lease::take(top.open(NOTE)?.into_std().into()).is_ok();
+    let is_copied = rename_if_free(from, to).is_none() && link(from, to).is_err();
     [ASIDE, NOTE].into_iter().try_for_each(|it| if_present(top.remove_file(it)).map(drop))?;
     Ok(is_copied)
 }
@@ -62,29 +61,21 @@ fn link(from: Place, to: Place) -> Result<(), Errno> {
 /// A kill can leave the file with both names.
 fn move_by_link(
     from: Place,
-    to: Place,
     link: impl FnOnce() -> Result<(), Errno>,
-    copy: impl FnOnce() -> io::Result<bool>,
-    rename: impl FnOnce() -> io::Result<()>,
+    copy: impl FnOnce() -> io::Result<()>,
 ) -> io::Result<()> {
     match link() {
         Ok(()) => from.0.remove_file(from.1),
         Err(Errno::EXIST) => Err(Errno::EXIST.into()),
         // Disks that have no hard links say so in many ways.
-        Err(_) => match copy()? {
-            true => Ok(()),
-            false => look_and_rename(to, rename),
-        },
+        Err(_) => copy(),
     }
-}
-
-fn look_and_rename(to: Place, rename: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
-    if_present(to.0.symlink_metadata(to.1))?.map_or_else(rename, |_| Err(Errno::EXIST.into()))
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::disk::Uncopyable;
 
     const PATHS: [&str; 2] = [".tidecast/staged", "slot"];
 
@@ -100,17 +91,12 @@ mod tests {
         let link = || has_links.then(save).ok_or(Errno::PERM).and_then(|()| link(from, to));
         let copy = || {
             save();
-            let is_moved = move_by_copy(dir, PATHS, (from, to), &mut || true)?;
-            // It has named nothing, so the save is still to come.
-            (!is_moved).then(|| dir.remove_file("slot").unwrap());
-            Ok(is_moved)
+            move_by_copy(dir, PATHS, (from, to), &mut || true)
         };
-        let outcome = move_by_link(from, to, link, copy, || {
-            save();
-            dir.rename(from.1, dir, to.1)
-        });
+        let error = move_by_link(from, link, copy).unwrap_err();
         assert!(dir.read("slot").unwrap() == b"level 57", "the save is lost");
-        assert_eq!(outcome.unwrap_err().kind(), ErrorKind::AlreadyExists);
+        assert_eq!(Uncopyable::of(&error), is_open.then_some(Uncopyable::Open));
+        assert!(is_open || error.kind() == ErrorKind::AlreadyExists, "{error}");
     }
 
     #[test]
@@ -128,9 +114,7 @@ mod tests {
         save_at_the_last_instant(false, 65 << 20, false);
     }
 
-    /// A known issue.
     #[test]
-    #[should_panic(expected = "the save is lost")]
     fn a_save_under_the_name_of_an_open_file_survives_such_a_disk_too() {
         save_at_the_last_instant(false, 5, true);
     }

@@ -5,11 +5,14 @@
 
 use std::collections::HashMap;
 use std::fs::{self, File};
+use std::io::ErrorKind;
+use std::os::fd::AsRawFd;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
+use std::sync::Arc;
 
 use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
-use tidecast_console::lease::is_open_elsewhere;
+use tidecast_console::lease::{Lease, is_open_elsewhere};
 
 use super::operations::User;
 
@@ -42,6 +45,18 @@ pub fn of_any(
         let path = files.iter().find(|path| open(path).is_some_and(is_open_elsewhere))?;
         Some(User { path: (*path).into(), program: "another program".into(), is_writing: false })
     })
+}
+
+/// Whether a file is open by any other descriptor than this one, as far as Linux tells.
+pub fn has_others(file: &Arc<File>) -> bool {
+    match Lease::take(file.clone()) {
+        Ok(_) => false,
+        Err(error) if error.kind() == ErrorKind::WouldBlock => true,
+        Err(_) => {
+            let own = identity(Path::new(&format!("/proc/self/fd/{}", file.as_raw_fd())));
+            find(|_, identity| (own.is_some() && identity == own).then(String::new)).len() > 1
+        }
+    }
 }
 
 /// `name` says what an open file is called, if it is of interest.

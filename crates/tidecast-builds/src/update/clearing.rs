@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 
 use super::guard::is_in_work;
 use super::journal::{Action, Journal};
-use super::keeping::{Departure, plan_departures, rehouse};
+use super::keeping::{Departure, is_unreadable, plan_departures, rehouse, set_aside};
 use super::site::Site;
 use super::survey::{Standing, Survey};
 use super::work::{TAKEN, Work, make_folder, slot};
@@ -27,19 +27,24 @@ pub fn clear(
     survey: &mut Survey,
     work: &Work,
 ) -> Result<()> {
-    let departures = plan_departures(site, journal, survey)?;
+    let mut departures = plan_departures(site, journal, survey)?;
     // A refusal should not take a running game's files away even for a moment.
     check_users(site, &departures, |it| &it.from)?;
     let mut cleared = journal.clone();
     cleared.notes.is_binding = true;
-    journal.notes.pending = actions(site, (&journal.target, survey), &departures)?;
+    let taking = actions(site, (&journal.target, survey), &departures)?;
+    let keeping = Vec::from_iter(departures.iter().filter_map(Departure::setting_aside));
+    make_folder(&mut site.disk, TAKEN)?;
 
     let outcome = (|| {
-        make_folder(&mut site.disk, TAKEN)?;
         departures.iter().try_for_each(|departure| departure.copy_pieces(site, journal))?;
+        journal.notes.pending = [&taking[..], &keeping].concat();
         journal.write(&mut site.disk)?;
-        journal.notes.pending.iter().try_for_each(|action| action.perform(site, work))?;
-        check_users(site, &departures, |it| &it.to)?;
+        taking.iter().try_for_each(|action| action.perform(site, work))?;
+        // A file may be set aside by a copy, which a program that has it open would not follow.
+        check_users(site, &departures, |it| &it.slot)?;
+        keeping.iter().try_for_each(|action| action.perform(site, work))?;
+        departures.iter_mut().try_for_each(|departure| departure.follow(&mut site.disk))?;
         departures.iter().try_for_each(|departure| departure.confirm(site))?;
         cleared.notes.replaced.extend(departures.iter().filter_map(Departure::replaced));
         cleared.write(&mut site.disk)
@@ -60,10 +65,14 @@ pub fn clear(
 
 /// Undoes what the journal has pending. Unless it is binding, the folder is then the old build.
 pub fn undo(site: &mut Site, journal: &mut Journal) -> Result<()> {
-    for action in journal.notes.pending.iter().rev() {
+    let pending = &journal.notes.pending;
+    let moves_by_copy = !pending.is_empty() && site.disk.room().is_ok_and(|it| it.moves_by_copy);
+    let mut undoing = Undoing { site, journal, moves_by_copy, is_whole: true };
+    for action in pending.iter().rev() {
         // The player may take a name just after it was found to be free.
-        action.undo(site, journal).or_else(|_| action.undo(site, journal))?;
+        undoing.undo(action).or_else(|_| undoing.undo(action))?;
     }
+    journal.notes.is_binding |= !undoing.is_whole;
     for action in std::mem::take(&mut journal.notes.pending) {
         // The old build can't be whole again if the player has taken the name of one of its folders.
         if let Action::RemoveFolder(path, _) = action {
@@ -112,7 +121,7 @@ fn actions(
         trials.extend(gaining.contains(folder).then(|| Action::Try(join(folder, TRIAL))));
     }
     actions.extend(trials);
-    actions.extend(departures.iter().flat_map(Departure::moves));
+    actions.extend(departures.iter().map(|it| Action::Move(it.from.clone(), it.slot.clone())));
     for folder in &survey.emptied {
         let Some(Stat::Folder(mode)) = site.disk.stat(folder)? else { continue };
         actions.push(Action::RemoveFolder(folder.clone(), mode));
@@ -138,12 +147,14 @@ impl Action {
         site.advance(0)?;
         match self {
             Self::SetMode(path, _, mode) => site.rearrange(path, Change::SetMode(*mode)),
-            Self::Move(from, to) => match site.rearrange(from, Change::MoveTo(to)) {
-                Err(_) if site.disk.stat(from)?.is_none() || site.disk.stat(to)?.is_some() => {
-                    Err(Error::Changed(from.clone()))
-                }
-                outcome => outcome,
-            },
+            Self::Move(from, to) => {
+                let outcome = site.rearrange(from, Change::MoveTo(to));
+                unless_raced(&mut site.disk, (from, to), outcome)
+            }
+            Self::SetAside(from, name, spare) => {
+                let outcome = set_aside(site, from, (name, spare)).map(drop);
+                unless_raced(&mut site.disk, (from, name), outcome)
+            }
             Self::RemoveFolder(path, _) => {
                 site.disk.change(path, Change::RemoveIfEmpty)?;
                 site.disk.stat(path)?.map_or(Ok(()), |_| Err(Error::Changed(path.clone())))
@@ -166,41 +177,79 @@ impl Action {
             }
         }
     }
+}
 
+/// A move that failed as the player took its file or its name only means that the survey no longer holds.
+fn unless_raced(disk: &mut dyn Disk, (from, to): (&str, &str), outcome: Result<()>) -> Result<()> {
+    match outcome {
+        Err(_) if disk.stat(from)?.is_none() || disk.stat(to)?.is_some() => {
+            Err(Error::Changed(from.into()))
+        }
+        outcome => outcome,
+    }
+}
+
+struct Undoing<'a, 's> {
+    site: &'a mut Site<'s>,
+    journal: &'a Journal,
+    moves_by_copy: bool,
+    /// Whether the disk could give every file its name again.
+    is_whole: bool,
+}
+
+impl Undoing<'_, '_> {
     /// It may not have been performed, or may have been undone already.
-    fn undo(&self, site: &mut Site, journal: &Journal) -> Result<()> {
-        let disk = &mut site.disk;
-        let (Self::SetMode(path, ..)
-        | Self::Move(path, _)
-        | Self::RemoveFolder(path, _)
-        | Self::Try(path)) = self;
+    fn undo(&mut self, action: &Action) -> Result<()> {
+        let disk = &mut self.site.disk;
+        let (Action::SetMode(path, ..)
+        | Action::Move(path, _)
+        | Action::RemoveFolder(path, _)
+        | Action::Try(path)
+        | Action::SetAside(path, ..)) = action;
         // A run that was killed may have undone it and not synced that.
         disk.adopt(parent(path));
-        match self {
-            Self::SetMode(path, old, new) => match disk.stat(path)? {
+        match action {
+            Action::SetMode(path, old, new) => match disk.stat(path)? {
                 Some(Stat::Folder(now)) if now == *new && old != new => {
                     disk.change(path, Change::SetMode(*old))
                 }
                 _ => Ok(()),
             },
-            Self::RemoveFolder(path, mode) if is_free(disk, path)? => {
+            Action::RemoveFolder(path, mode) if is_free(disk, path)? => {
                 disk.change(path, Change::MakeFolder)?;
                 disk.change(path, Change::SetMode(mode | OWNER_MAY_DO_ALL))
             }
-            Self::RemoveFolder(path, mode) => match disk.stat(path)? {
+            Action::RemoveFolder(path, mode) => match disk.stat(path)? {
                 Some(Stat::Folder(OWNER_MAY_DO_ALL)) => {
                     disk.change(path, Change::SetMode(mode | OWNER_MAY_DO_ALL))
                 }
                 _ => Ok(()),
             },
-            Self::Try(path) => remove_trial(disk, path),
-            Self::Move(_, to) if disk.stat(to)?.is_none() => Ok(()),
-            Self::Move(from, to) if is_free(disk, from)? => {
-                site.rearrange(to, Change::MoveTo(from))
+            Action::Try(path) => remove_trial(disk, path),
+            Action::Move(from, to) => self.move_back(from, to),
+            Action::SetAside(from, name, spare) => {
+                self.move_back(from, spare.path()).and_then(|()| self.move_back(from, name))
             }
-            Self::Move(from, to) if is_in_work(to) => rehouse(site, journal, from, to),
-            Self::Move(..) => Ok(()),
         }
+    }
+
+    /// A file that is open and must be copied stays in the work folder, under the journal, until the next run.
+    fn move_back(&mut self, from: &str, to: &str) -> Result<()> {
+        let site = &mut *self.site;
+        if site.disk.stat(to)?.is_none() {
+            return Ok(());
+        }
+        let is_copied = self.moves_by_copy && is_in_work(to);
+        if let Some(user) = is_copied.then(|| site.disk.user_of(&[to])).flatten() {
+            return Err(Error::InUse { path: from.into(), program: user.program });
+        }
+        if is_free(&mut site.disk, from)? {
+            match site.rearrange(to, Change::MoveTo(from)) {
+                Err(error) if is_unreadable(&error) => self.is_whole = false,
+                outcome => return outcome,
+            }
+        }
+        if is_in_work(to) { rehouse(site, self.journal, from, to) } else { Ok(()) }
     }
 }
 

@@ -5,6 +5,7 @@
 use std::ops::Range;
 
 use super::guard::is_in_work;
+use super::keeping::is_unreadable;
 use super::room::bytes_of;
 use super::site::Site;
 use super::source::Stage;
@@ -56,6 +57,10 @@ impl Commit<'_, '_> {
             self.site.advance(0)?;
             match self.put(entry, &finished(self.site, entry)) {
                 Err(_) if self.site.disk.stat(entry.path)?.is_some() => {
+                    return Err(Error::Changed(entry.path.into()));
+                }
+                // The next round makes it elsewhere.
+                Err(error) if is_unreadable(&error) => {
                     return Err(Error::Changed(entry.path.into()));
                 }
                 outcome => outcome?,

@@ -1,7 +1,7 @@
 //! The disk as an update may use it. No byte can be written, freed or deleted outside the work folder.
 
 use super::spelling::Spelling;
-use crate::disk::{Change, Disk, GoOn, Proven, Room, Stat, Traces, User};
+use crate::disk::{Change, Disk, GoOn, Proven, Room, Spare, Stat, Traces, User};
 use crate::error::Result;
 use crate::manifest::{Manifest, WORK};
 
@@ -19,6 +19,12 @@ impl<'a> Guard<'a> {
     pub fn learn<'b>(&mut self, mut builds: impl Iterator<Item = &'b Manifest>) -> Result<()> {
         self.spelling = Spelling::default();
         builds.try_for_each(|build| self.spelling.learn(self.disk, build))
+    }
+
+    /// Renames a file out of the work folder, which any disk can do even if the file can't be read.
+    pub fn rename(&mut self, path: &str, to: &Spare) -> Result<()> {
+        assert!(is_in_work(path), "{path:?} was not claimed");
+        self.disk.change(path, Change::Replace(&self.spelling.of(to.path())))
     }
 }
 

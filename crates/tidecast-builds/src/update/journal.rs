@@ -9,7 +9,7 @@ use super::kinship::Names;
 use super::record::{Record, pack, unpack};
 use super::source::Replaced;
 use super::work::{DRAFT, JOURNAL};
-use crate::disk::{Change, Disk, Stat, remove_all};
+use crate::disk::{Change, Disk, Spare, Stat, remove_all};
 use crate::error::{Error, Result};
 use crate::index::{Index, Part, Patch};
 use crate::manifest::{BuildId, Manifest};
@@ -64,6 +64,9 @@ pub enum Action {
     /// Moves a file from the work folder to this path, and back.
     #[n(3)]
     Try(#[n(0)] String),
+    /// Moves a player's bytes from the work folder to a name, or to the spare one if the disk can't.
+    #[n(4)]
+    SetAside(#[n(0)] String, #[n(1)] String, #[n(2)] Spare),
 }
 
 impl Journal {

@@ -15,23 +15,22 @@ use super::site::{Hashes, Site, UNREADABLE};
 use super::source::{Replaced, Stage};
 use super::survey::{Leaver, Survey};
 use super::work::{TAKEN, slot};
-use crate::disk::{Change, Disk, Stat, is_folder, remove_all};
+use crate::disk::{Change, Disk, Spare, Stat, Uncopyable, aside, is_folder, remove_all};
 use crate::error::{Error, Result};
 use crate::manifest::{BuildId, PIECE, PieceHash, folded, join, name_of, parent};
-
-/// How much of a name leaves room for the suffix of a file that is set aside.
-const STEM_BYTES: usize = 230;
 
 /// Something that leaves its place, as it was when that was decided.
 pub struct Departure {
     pub from: String,
     /// Its place in the work folder, through which even a file that is kept must pass.
-    slot: String,
+    pub slot: String,
     pub to: String,
     pub found: Stat,
     /// What it must have once it is in the work folder.
     hashes: Hashes,
     kept: Kept,
+    /// Where that goes if the disk can't move it to its refuge.
+    spare: Option<Spare>,
 }
 
 /// What becomes of the bytes of a departure that no build has.
@@ -87,7 +86,11 @@ pub fn plan_departures(
             // It may go only if it still has the copy's bytes once it has moved.
             hashes = site.hashes_if_file(copy)?;
         }
-        Ok(Departure { from: place.clone(), slot, to, found, hashes, kept })
+        let spare = kept.refuge().and_then(|refuge| match refuge {
+            Refuge::Free(name) => Some(Spare::beside(&join(parent(name), name_of(place)))),
+            Refuge::Copy(_) => None,
+        });
+        Ok(Departure { from: place.clone(), slot, to, found, hashes, kept, spare })
     };
     survey.leaving.iter().map(plan).collect()
 }
@@ -119,14 +122,23 @@ impl Departure {
         }
     }
 
-    pub fn moves(&self) -> impl Iterator<Item = Action> {
-        let outward = match &self.kept {
-            Kept::Whole(Refuge::Free(aside)) => Some((self.slot.clone(), aside.clone())),
-            Kept::Pieces(Refuge::Free(aside), _) => Some((self.draft(), aside.clone())),
-            _ => None,
-        };
-        let inward = (self.from.clone(), self.slot.clone());
-        [inward].into_iter().chain(outward).map(|(from, to)| Action::Move(from, to))
+    /// The step that gives a name to what is kept, if that needs one.
+    pub fn setting_aside(&self) -> Option<Action> {
+        let from = if let Kept::Pieces(..) = self.kept { self.draft() } else { self.slot.clone() };
+        Some(Action::SetAside(from, self.kept.refuge()?.path().into(), self.spare.clone()?))
+    }
+
+    /// Finds out whether that step had to take the spare name.
+    pub fn follow(&mut self, disk: &mut dyn Disk) -> Result<()> {
+        let Some(spare) = self.spare.as_ref().map(Spare::path) else { return Ok(()) };
+        match (disk.stat(spare)?, &mut self.kept) {
+            (Some(_), Kept::Whole(refuge)) => {
+                (*refuge, self.to) = (Refuge::Free(spare.into()), spare.into());
+            }
+            (Some(_), Kept::Pieces(refuge, _)) => *refuge = Refuge::Free(spare.into()),
+            (None, _) | (_, Kept::Nothing) => {}
+        }
+        Ok(())
     }
 
     /// Fails unless what has come into the work folder is what was claimed, and the disk has what is kept of
@@ -167,16 +179,34 @@ impl Departure {
     }
 }
 
-/// Deals with a file that can't return, as the player has since used its name or removed its folder.
+/// Moves a file out of the work folder to `name`, or else to `spare`, and returns which.
+pub fn set_aside<'p>(
+    site: &mut Site,
+    path: &str,
+    (name, spare): (&'p str, &'p Spare),
+) -> Result<&'p str> {
+    match site.rearrange(path, Change::MoveTo(name)) {
+        Err(error) if is_unreadable(&error) => site.disk.rename(path, spare).map(|()| spare.path()),
+        outcome => outcome.map(|()| name),
+    }
+}
+
+/// Whether a move failed as the disk can only copy, and can't read the file.
+pub fn is_unreadable(error: &Error) -> bool {
+    let Error::Disk { cause, .. } = error else { return false };
+    Uncopyable::of(cause) == Some(Uncopyable::Unreadable)
+}
+
+/// Deals with a file that can't return, as when the player has since used its name or removed its folder.
 pub fn rehouse(site: &mut Site, journal: &Journal, place: &str, slot: &str) -> Result<()> {
     let Some(found) = site.disk.stat(slot)? else { return Ok(()) };
     if claim(site, journal, (place, slot), &found)? != Whose::Build {
         let is_reachable = is_folder(&mut site.disk, parent(place))?;
         let place = if is_reachable { place } else { name_of(place) };
         let mut names = Names { journal, promised: HashSet::new() };
-        if let Refuge::Free(aside) = names.for_whole(site, place, slot)? {
-            site.rearrange(slot, Change::MoveTo(&aside))?;
-            site.source.tell(Replaced { path: place.into(), kept_as: Some(aside), pieces: None });
+        if let Refuge::Free(name) = names.for_whole(site, place, slot)? {
+            let kept_as = Some(set_aside(site, slot, (&name, &Spare::beside(place)))?.into());
+            site.source.tell(Replaced { path: place.into(), kept_as, pieces: None });
         }
     }
     remove_all(&mut site.disk, slot)
@@ -205,6 +235,15 @@ fn name_of_build(disk: &mut dyn Disk, journal: &Journal, build: BuildId) -> Resu
     let patch = journal.patches.iter().find(|it| it.to == build).map(|it| it.part.clone());
     let part = record.and_then(|it| it.title).or(patch);
     Ok(part.map_or_else(|| build.to_string(), |part| part.owner.as_str().into()))
+}
+
+impl Kept {
+    fn refuge(&self) -> Option<&Refuge> {
+        match self {
+            Self::Nothing => None,
+            Self::Whole(refuge) | Self::Pieces(refuge, _) => Some(refuge),
+        }
+    }
 }
 
 impl Refuge {
@@ -250,8 +289,7 @@ impl Names<'_> {
         (place, ending): (&str, &str),
         mut is_copy: impl FnMut(&mut Site, &str) -> Result<bool>,
     ) -> Result<Refuge> {
-        let stem = stem_of(place);
-        for aside in (1u64..).map(|number| format!("{stem}.yours-{number}{ending}")) {
+        for aside in (1u64..).map(|number| aside(place, &format!("{number}{ending}"))) {
             let is_builds =
                 self.journal.builds().any(|it| site.disk.spelling.entry_at(it, &aside).is_some());
             if is_builds || self.promised.contains(&folded(&aside)) {
@@ -265,9 +303,4 @@ impl Names<'_> {
         }
         unreachable!("a folder has fewer names than that")
     }
-}
-
-fn stem_of(place: &str) -> &str {
-    let name_at = place.len() - name_of(place).len();
-    &place[..place.floor_char_boundary(name_at + STEM_BYTES)]
 }

@@ -5,15 +5,15 @@ use std::collections::HashSet;
 use super::site::Site;
 use super::survey::{Standing, Survey};
 use super::work::Work;
-use crate::disk::{Change, Disk, remove_all};
+use crate::disk::{Change, Disk, Stat, remove_all};
 use crate::error::{Error, Result};
-use crate::manifest::{Kind, Manifest, join, name_of};
+use crate::manifest::{Entry, Kind, Manifest, join, name_of};
 
-/// Fails if the disk can't hold a new link or name, as exFAT can't. Each file system has rules of its
+/// Fails if the disk can't hold a new link, name or mode, as exFAT can't. Each file system has rules of its
 /// own, so every name is tried.
-pub fn check_disk_holds(
+pub fn check_disk_holds<'m>(
     site: &mut Site,
-    (target, survey): (&Manifest, &Survey),
+    (target, survey): (&'m Manifest, &Survey),
     work: &Work,
 ) -> Result<()> {
     let (folder, file) = (work.trials(), work.trial_file());
@@ -31,6 +31,15 @@ pub fn check_disk_holds(
         let named = join(&folder, name_of(entry.path));
         site.disk.change(&file, Change::MoveTo(&named)).map_err(|it| unfit(entry.path, it))?;
         site.disk.change(&named, Change::MoveTo(&file))?;
+    }
+    // Only the owner of an exFAT mount may set a mode there, even on a new file.
+    let own_mode = if let Some(Stat::File(it)) = site.disk.stat(&file)? { it.mode } else { 0 };
+    let with_other_mode = |entry: Entry<'m>| match entry.kind {
+        Kind::File { mode, .. } if mode != own_mode => Some(entry.path),
+        _ => None,
+    };
+    if let Some(path) = survey.wrong(target).find_map(with_other_mode) {
+        site.disk.change(&file, Change::SetMode(own_mode)).map_err(|it| unfit(path, it))?;
     }
     let link = survey.wrong(target).find(|entry| matches!(entry.kind, Kind::Link { .. }));
     link.map_or(Ok(()), |link| {

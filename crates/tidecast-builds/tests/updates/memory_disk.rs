@@ -9,7 +9,9 @@ use std::ops::Range;
 
 use rand::prelude::*;
 use tidecast_builds::Error;
-use tidecast_builds::internals::{Change, Disk, FileStat, Proven, Room, Stat, Traces, User};
+use tidecast_builds::internals::{
+    Change, Disk, FileStat, Proven, Room, Stat, Traces, Uncopyable, User,
+};
 
 use crate::tree::Node;
 
@@ -27,6 +29,8 @@ pub struct MemoryDisk {
     pub ignores_case: bool,
     /// It then has no links, no `?` in a name, and no name `aux`.
     pub is_like_fat: bool,
+    /// A file then leaves the work folder only by a copy, or by a rename that replaces.
+    pub moves_by_copy: bool,
     /// The inodes that a running game has open.
     pub in_use: BTreeSet<usize>,
     /// The inodes that have a name outside the folder too.
@@ -234,6 +238,16 @@ impl Disk for MemoryDisk {
             let cause = ErrorKind::InvalidInput.into();
             return Err(Error::Disk { action: "make", path: made.into(), cause });
         }
+        if self.moves_by_copy
+            && matches!(change, Change::MoveTo(to) if !to.starts_with(".tidecast/"))
+        {
+            if self.inode(path).is_some_and(|it| self.in_use.contains(&it)) {
+                return Err(Error::InUse { path: made.into(), program: "the game".into() });
+            } else if self.worn_byte(path).is_some() {
+                let cause = Uncopyable::Unreadable.into();
+                return Err(Error::Disk { action: "make", path: made.into(), cause });
+            }
+        }
         let path = &*self.spell(path);
         match change {
             Change::Write(at, bytes) => self.edit(path, Edit::Write(at as usize, bytes.into())),
@@ -274,7 +288,7 @@ impl Disk for MemoryDisk {
             cluster: 0,
             entries: None,
             can_punch: !self.has_no_holes,
-            moves_by_copy: false,
+            moves_by_copy: self.moves_by_copy,
         })
     }
 

@@ -5,11 +5,12 @@ use std::fs::{self, File};
 use rand::prelude::*;
 use tempfile::TempDir;
 use tidecast_builds::Error;
-use tidecast_builds::internals::Folder;
+use tidecast_builds::internals::{Disk, Folder};
 use tidecast_testing::{system, with_private_mounts};
 
 use crate::crashes::crash;
-use crate::player::Player;
+use crate::memory_disk::MemoryDisk;
+use crate::player::{JOURNAL, Player};
 use crate::real_disks::{player, take_turn};
 use crate::studio::Studio;
 use crate::tree::{MIB, Node, Tree};
@@ -105,6 +106,59 @@ fn a_disk_with_too_few_inodes_stops_the_update_before_any_change() {
         system(&format!("mount -o remount,nr_inodes=120 {home}"));
         player(&home).get_exactly(&studio, 1);
     });
+}
+
+/// It has the first of two builds that differ in `slot`, and a save there.
+fn player_on_a_disk_that_copies() -> (Studio, Player) {
+    let old = Tree::of(&[("game", 90_000)]).file("slot", "empty");
+    let studio = Studio::publish(&[&old, &old.clone().file("slot", "still empty")], 1);
+    let mut player = Player::with(&studio, 0);
+    Tree::default().file("slot", "level 57").write_to(&mut player.disk);
+    player.disk.sync().unwrap();
+    player.disk.moves_by_copy = true;
+    (studio, player)
+}
+
+#[test]
+fn a_save_that_cannot_be_copied_gets_a_name_that_no_game_uses_whenever_a_kill_comes() {
+    let (studio, mut start) = player_on_a_disk_that_copies();
+    let save = start.disk.inode("slot").unwrap();
+    start.disk.worn = Some((save, 3));
+    for fuse in 0..=start.clone().get(&studio, 1).operations {
+        let mut player = Player { fuse: Some(fuse), ..start.clone() };
+        let _killed = player.try_get(&studio, 1);
+        player.fuse = None;
+        player.try_get(&studio, 1).unwrap();
+        player.disk.worn = None;
+        let mut found = player.tree().without(".tidecast");
+        let kept_as =
+            found.0.keys().find(|it| player.disk.inode(it) == Some(save)).unwrap().clone();
+        assert!(kept_as.starts_with("slot.yours-") && kept_as.len() > 20, "{kept_as}");
+        let is_told = player.costs.replaced.iter().any(|it| it.kept_as == Some(kept_as.clone()));
+        assert!(is_told, "step {fuse}: {:?}", player.costs.replaced);
+        found.0.remove(&kept_as);
+        assert_eq!(found, studio.trees[1], "step {fuse}");
+    }
+}
+
+#[test]
+fn a_save_that_is_opened_as_it_moves_waits_under_the_journal_until_it_can_be_copied() {
+    let (studio, mut player) = player_on_a_disk_that_copies();
+    let save = player.disk.inode("slot").unwrap();
+    let open = &mut |disk: &mut MemoryDisk| {
+        disk.in_use.extend(disk.inode(JOURNAL).map(|_| save));
+    };
+    for _ in 0..2 {
+        let outcome = player.try_get_while(&studio, 1, open);
+        assert!(
+            matches!(&outcome, Err(Error::InUse { path, .. }) if path == "slot"),
+            "{outcome:?}"
+        );
+        assert!(player.has_journal());
+    }
+    player.disk.in_use.clear();
+    player.get(&studio, 1);
+    assert_eq!(player.tree(), studio.trees[1].clone().file("slot.yours-1", "level 57"));
 }
 
 /// The records of both are beside the folder. The wanted index lists so many `earlier` builds.
