@@ -21,7 +21,7 @@ NAMES = {
     r"u\d+|usize|BlockIndex|ChannelIndex|LayerIndex|LinkIndex|EdgeId|Generation|TitleNumber": "integer",
     r"bool": "boolean",
     r"LayerSet": "layers",
-    r"String|Name": "text",
+    r"String|Name|Product": "text",
     r"ObjectId|ChannelId|RelayKey|Secret|GraceProof": "bytes",
     r"Duration|FleetTime|Time": "time",
     r"IpAddr": "address",

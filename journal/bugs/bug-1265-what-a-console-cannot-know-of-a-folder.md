@@ -1,6 +1,6 @@
 # Bug 1265: three cases in which a console can't know what a folder is
 
-**They are still open.** Each was read again, to see whether any rule could mend it. In each, two histories give the console the same inputs and need opposite answers.
+**All three ended when [a build came to state its product](../a-build-states-its-product.md).** This is how they stood before. Each was read again, to see whether any rule could mend it. In each, two histories give the console the same inputs and need opposite answers.
 
 **Two games that are mostly one engine.** `a_game_that_is_mostly_the_same_engine_is_refused_though_no_name_has_a_version` wants `sku-20917` refused over `sku-10442`. `one_layout_makes_no_versions_of_builds_whose_names_do_not_say_so` wants `kestrel-10467` taken over `kestrel-10442`. Both use the very same two trees and the same patch, and only a word and a number differ. A studio can tell them apart with a branch or `--from`, and the console can't. [Bug 1090](bug-1090-one-layout-passed-for-one-game.md) has the rule.
 

@@ -43,11 +43,11 @@ fn make(old: &Path, new: &Path, shelf: &Path) -> Outcome {
         })?;
         fs::rename(path, shelf.join(part.object.to_string()))
     };
-    let earlier = Release::new(&"old".parse()?, &old, shelf, QUIET)?;
+    let earlier = Release::new((&"old".parse()?, &"game".parse()?), &old, shelf, QUIET)?;
     shelve(&earlier.parts()[0], false)?;
 
     let timer = Timer::start(new.size());
-    let mut release = Release::new(&"new".parse()?, &new, shelf, QUIET)?;
+    let mut release = Release::new((&"new".parse()?, &"game".parse()?), &new, shelf, QUIET)?;
     timer.print(&format!("full title of {:.2} MB", mb(release.index().full.length)));
     shelve(&release.parts()[0], std::env::var_os("KEEP_FULL").is_some())?;
 
@@ -55,6 +55,7 @@ fn make(old: &Path, new: &Path, shelf: &Path) -> Outcome {
     let length = release.patch_from(&old)?.ok_or("a patch would save nothing")?;
     timer.print(&format!("patch of {:.2} MB", mb(length)));
     shelve(&release.parts()[1], true)?;
+    release.declare_version_of(old.id(), None);
     release.follow(&earlier.index());
     Ok(fs::write(shelf.join("index"), release.index().encode())?)
 }
@@ -109,6 +110,10 @@ impl Source for Shelf<'_> {
 
     fn look_up(&mut self, _: &tidecast_wire::ids::Name) -> Answer<Index> {
         unreachable!("the folder has no preload")
+    }
+
+    fn is_version_of(&mut self, _: &Part) -> Answer<Option<bool>> {
+        Ok(None)
     }
 
     fn report(&mut self, _: Stage, _: u64, _: u64) -> Answer {

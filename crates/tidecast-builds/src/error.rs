@@ -2,6 +2,8 @@
 
 use std::io;
 
+use tidecast_wire::product::Product;
+
 /// Why a build can't be made or installed. After any of these, the same update resumes.
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
@@ -41,11 +43,28 @@ pub enum Error {
     /// A folder that must change is another user's, as after an update by root.
     #[error("can't write in {0:?}, which belongs to another user")]
     Barred(String),
-    /// The folder holds a build that has nothing to do with this one, such as another game.
+    /// The folder holds a build of another product, which this describes.
     #[error(
         "the folder holds {0}, which is no version of this build, and whose files would be deleted"
     )]
     AnotherGame(String),
+    /// The folder states no product, or the build has none, and nothing else shows that they are one game.
+    /// [`expect_product`](crate::Install::expect_product) says that they are.
+    #[error("the folder holds {holds}, and nothing says that this build is a version of that")]
+    UnknownGame {
+        /// The installed build, or a file that would have to make way.
+        holds: String,
+        /// The product of the wanted build, or else of the folder.
+        product: Option<Product>,
+    },
+    /// The name stands for a build of another product than the application expects.
+    #[error("the build's product is {offered}, and {expected} was expected")]
+    UnexpectedProduct {
+        /// The application's.
+        expected: Product,
+        /// The build's.
+        offered: Product,
+    },
     /// Kept pieces are of a version of a file that the folder no longer has.
     #[error("the pieces are of {path:?} as it is in {build:?}, so install that build first")]
     NeedsBuild {

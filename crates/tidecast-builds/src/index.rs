@@ -6,14 +6,12 @@ use minicbor::{Decode, Encode};
 use tidecast_console::index_mark::{self, LENGTH_UNIT, MAGIC};
 use tidecast_wire::ids::{Name, ObjectId};
 use tidecast_wire::layout::MAX_OBJECT_BYTES;
+use tidecast_wire::product::{INDEX_VERSION as VERSION, Product};
 
 use crate::cipher::PartKey;
 use crate::error::{Error, Result, malformed, require};
 use crate::manifest::{BuildId, MAX_MANIFEST_BYTES};
 use crate::pack::MAX_TABLE_BYTES;
-
-/// Follows the magic. A field that older consoles may ignore needs no new version.
-const VERSION: u8 = 1;
 
 /// What a console needs to choose its downloads.
 #[derive(Clone, Debug, PartialEq, Encode, Decode)]
@@ -37,10 +35,13 @@ pub struct Index {
     /// which of them is in a folder that it has no record of.
     #[n(5)]
     pub earlier: Vec<(BuildId, Part)>,
-    /// The builds that its studio has said are versions of the same game, if it named any. Patches show
-    /// no such thing, since `publish` also guesses their bases from names.
+    /// Builds that its studio has said are versions of the same game. They matter for a folder that states no
+    /// product. Patches show no such thing, since versions up to 0.6 guessed their bases from names.
     #[n(6)]
     pub kin: Option<Vec<BuildId>>,
+    /// What it is a version of, unless it is from before 0.7. Edges read this field too, by its number.
+    #[n(7)]
+    pub product: Option<Product>,
 }
 
 /// A title that turns one build into another.

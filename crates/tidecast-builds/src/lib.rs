@@ -12,6 +12,7 @@
 //!
 //! let profile = ConsoleProfile::load("console.toml")?;
 //! let install = Install::new(Options { profile, token, name: "kestrel-1.2".parse()?, multicast: true });
+//! let install = install.expect_product("kestrel/game".parse()?);
 //! let installed = install.run("games/kestrel", &mut |_event| {})?;
 //! # Ok(()) }
 //! ```
@@ -37,6 +38,7 @@ pub use index::{Index, Part, Patch};
 pub use install::{Install, InstallControl, InstallProgress, Installed};
 pub use manifest::BuildId;
 pub use publish::{Build, Listing, OutwardLinks, Release, Report, Task};
+pub use tidecast_wire::product::Product;
 pub use update::{Onto, Replaced, Stage, put_back};
 
 /// The formats, and the update apart from its disk and network. They are public for tests and
@@ -45,9 +47,11 @@ pub use update::{Onto, Replaced, Stage, put_back};
 pub mod internals {
     pub use crate::compression::compress;
     pub use crate::disk::{
-        Change, Disk, FileStat, Folder, Proven, Room, Stat, Traces, Uncopyable, User,
+        Change, Disk, FileStat, Folder, Marks, Proven, Room, Stat, Traces, Uncopyable, User,
     };
     pub use crate::manifest::{Draft, Kind, Manifest, hash_piece};
     pub use crate::pack::{Buffers, Copy, Extent, Recipe, Table};
-    pub use crate::update::{PiecesTable, Request, Source, preload, put_back_on, update};
+    pub use crate::update::{
+        PiecesTable, Record, Request, Source, Stamp, preload, put_back_on, update,
+    };
 }

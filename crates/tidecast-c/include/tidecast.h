@@ -56,12 +56,15 @@ enum tidecast_status
     TIDECAST_STATUS_BAD_BUILD = 13,
     // The build needs a path at which the player keeps something else.
     TIDECAST_STATUS_IN_THE_WAY = 14,
-    // The folder holds a build that has nothing to do with this one. See the option `replace`.
+    // The folder holds another product, or files of which nothing says that they are this one. See the options
+    // `product` and `replace`.
     TIDECAST_STATUS_ANOTHER_GAME = 15,
     // The process has too little memory left for a download. A new one resumes once there is more.
     TIDECAST_STATUS_NO_MEMORY = 16,
     // Kept pieces are of another version of their file. The message names the build to install first.
     TIDECAST_STATUS_NEEDS_BUILD = 17,
+    // The build is not of the option `product`.
+    TIDECAST_STATUS_UNEXPECTED_PRODUCT = 18,
     // The fleet refused, for a reason that has no status of its own, such as a full edge.
     TIDECAST_STATUS_REFUSED = 100,
     // The token is malformed, or no key that the fleet trusts has signed it.
@@ -294,6 +297,9 @@ typedef struct tidecast_options {
     const char *old_version;
     // If this is not 0, `tidecast_download_to_folder` deletes another game that the folder holds.
     uint64_t replace;
+    // The product that the name and the folder are for, as `tidecast publish` printed it, or NULL. A build of
+    // another is refused. A folder or a build that states no product is taken to be of this one.
+    const char *product;
 } tidecast_options;
 
 // What a name stands for.

@@ -5,6 +5,7 @@ use std::mem::offset_of;
 
 use tidecast_profile::{ConsoleProfile, Network};
 use tidecast_wire::ids::{Name, ObjectId};
+use tidecast_wire::product::Product;
 
 use crate::arguments::{Growable, array, invalid, text};
 use crate::event::Event;
@@ -32,6 +33,9 @@ pub struct Options {
     pub old_version: *const c_char,
     /// If this is not 0, `tidecast_download_to_folder` deletes another game that the folder holds.
     pub replace: u64,
+    /// The product that the name and the folder are for, as `tidecast publish` printed it, or NULL. A build of
+    /// another is refused. A folder or a build that states no product is taken to be of this one.
+    pub product: *const c_char,
 }
 
 // SAFETY: integers and nullable pointers, the last of which is as aligned as any.
@@ -44,6 +48,15 @@ impl Options {
         // SAFETY: the header's rules.
         let name = unsafe { text(self.name, "name") }?.parse::<Name>();
         name.map_err(|why| invalid("name", format!("is bad: {why}")))
+    }
+
+    pub(crate) unsafe fn product(&self) -> Result<Option<Product>> {
+        if self.product.is_null() {
+            return Ok(None);
+        }
+        // SAFETY: the header's rules.
+        let product = unsafe { text(self.product, "product") }?.parse();
+        product.map(Some).map_err(|why| invalid("product", format!("is bad: {why}")))
     }
 
     pub(crate) unsafe fn expected_hash(&self) -> Option<ObjectId> {

@@ -42,12 +42,15 @@ pub enum Status {
     BadBuild = 13,
     /// The build needs a path at which the player keeps something else.
     InTheWay = 14,
-    /// The folder holds a build that has nothing to do with this one. See the option `replace`.
+    /// The folder holds another product, or files of which nothing says that they are this one. See the options
+    /// `product` and `replace`.
     AnotherGame = 15,
     /// The process has too little memory left for a download. A new one resumes once there is more.
     NoMemory = 16,
     /// Kept pieces are of another version of their file. The message names the build to install first.
     NeedsBuild = 17,
+    /// The build is not of the option `product`.
+    UnexpectedProduct = 18,
     /// The fleet refused, for a reason that has no status of its own, such as a full edge.
     Refused = 100,
     /// The token is malformed, or no key that the fleet trusts has signed it.

@@ -607,6 +607,13 @@ static tidecast_download *pinned_to(const char *name, const uint8_t *hash) {
     return download;
 }
 
+static tidecast_download *of_product(const char *name, const char *product) {
+    tidecast_options options = {.size = sizeof options, .name = name, .token = token, .product = product};
+    tidecast_download *download = NULL;
+    OK(tidecast_download_new(client, &options, &download));
+    return download;
+}
+
 // Frees the download, and returns how far it came.
 static tidecast_progress last_of(tidecast_download *download) {
     tidecast_progress last = {.size = sizeof last};
@@ -625,8 +632,8 @@ static void count_kept(void *count, const char *path, const char *kept_as) {
 }
 
 static void folders(void) {
-    CHECK(system("mkdir build && cp large small build && tidecast publish --fleet fleet build --name game-1 && "
-                 "cat small large >build/large && tidecast publish --fleet fleet build --name game-2 --preload") == 0);
+    CHECK(system("mkdir build && cp large small build && tidecast publish --fleet fleet build --name game-1 --product game && "
+                 "cat small large >build/large && tidecast publish --fleet fleet build --name game-2 --product game --preload") == 0);
     tidecast_download *it = download_of("game-1");
     tidecast_progress now = {.size = sizeof now};
     pthread_t thread;
@@ -650,12 +657,21 @@ static void folders(void) {
     tidecast_download_free(it);
     OK(tidecast_download_to_folder(it = download_of("live"), "game", NULL));
     now = last_of(it);
-    CHECK(now.multicast_bytes + now.unicast_bytes < 100000 && system("diff -r build game") == 0);
+    CHECK(now.multicast_bytes + now.unicast_bytes < 100000 && system("diff -r -x .tidecast build game") == 0);
     int kept = 0;
     CHECK(system("echo saved >game/small") == 0);
     OK(tidecast_download_to_folder(it = download_of("live"), "game", NULL));
     OK(tidecast_download_replaced(it, count_kept, &kept));
     CHECK(kept == 1 && system("grep -qx saved game/small.yours-1") == 0);
+    tidecast_download_free(it);
+
+    FAILS(tidecast_download_to_folder(it = of_product("live", "hawk"), "game", NULL), UNEXPECTED_PRODUCT, "is game");
+    tidecast_download_free(it);
+    CHECK(system("rm -r game/.tidecast && echo later >game/small") == 0);
+    FAILS(tidecast_download_to_folder(it = download_of("live"), "game", NULL), ANOTHER_GAME, "no record");
+    tidecast_download_free(it);
+    OK(tidecast_download_to_folder(it = of_product("live", "game"), "game", NULL));
+    CHECK(same_files("small", "game/small") && system("grep -qx later game/small.yours-2") == 0);
     tidecast_download_free(it);
     CHECK(system("tidecast withdraw --fleet fleet game-1 && tidecast withdraw --fleet fleet game-2") == 0);
 }

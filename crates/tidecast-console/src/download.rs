@@ -54,6 +54,7 @@ pub struct Download {
     on_one_thread: bool,
     hurries_all_wanted: bool,
     only_looks: bool,
+    installed: Option<Name>,
     takes_wanted_on_top: bool,
     outwaits_expiry: bool,
     settings: Settings,
@@ -129,6 +130,7 @@ impl Download {
             on_one_thread: false,
             hurries_all_wanted: false,
             only_looks: false,
+            installed: None,
             takes_wanted_on_top: false,
             outwaits_expiry: false,
             observer: Box::new(|_| {}),
@@ -177,6 +179,12 @@ impl Download {
     #[doc(hidden)]
     pub fn taking_wanted_on_top(self) -> Self {
         Self { takes_wanted_on_top: true, ..self }
+    }
+
+    /// For an install: see [`Client::have_installed`].
+    #[doc(hidden)]
+    pub fn having_installed(self, part: Name) -> Self {
+        Self { installed: Some(part), ..self }
     }
 
     /// Asks for [`Event::Key`], which has the secrets that a channel's members share. It is for audits.
@@ -337,6 +345,9 @@ impl Download {
             }
             if self.only_looks {
                 client.only_look();
+            }
+            if let Some(part) = &self.installed {
+                client.have_installed(part.clone());
             }
             if self.hurries_all_wanted {
                 client.hurry_all_wanted();

@@ -420,7 +420,8 @@ impl<'a> Driver<'a> {
             tracing::debug!(?event);
         }
         (self.observer)(&event);
-        if self.events_waiting < MAX_EVENTS {
+        // An install could take a build for a version of the wrong game without its lineage.
+        if self.events_waiting < MAX_EVENTS || matches!(event, Event::Lineage(_)) {
             self.events_waiting += 1;
             if matches!(event, Event::Refused { .. }) {
                 self.events_to_refusal = self.events_waiting;

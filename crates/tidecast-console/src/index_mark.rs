@@ -5,8 +5,8 @@
 
 use std::io::{self, ErrorKind};
 
-/// No file starts with this by chance.
-pub const MAGIC: &[u8] = b"\x89tidecast build\r\n\x1a\0";
+pub use tidecast_wire::product::INDEX_MAGIC as MAGIC;
+
 /// An index is padded to a multiple of this prime, so that nearly every other title can be told
 /// from one by its length, before any byte is fetched.
 pub const LENGTH_UNIT: u64 = 1021;

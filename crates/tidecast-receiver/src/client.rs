@@ -378,6 +378,12 @@ impl Client {
         self.download.only_look();
     }
 
+    /// Asks edges whether its title is a version of the build that has this part. [`Event::Lineage`] says if it is.
+    #[doc(hidden)]
+    pub fn have_installed(&mut self, part: Name) {
+        self.download.installed = Some(part);
+    }
+
     /// Says whether it has the line. A client that is never told has it to itself.
     pub fn set_turn(&mut self, turn: Turn) {
         self.download.set_turn(turn);

@@ -81,6 +81,8 @@ pub struct DownloadState {
     outbox: Outbox,
     /// The first offer, until the application has said what it holds.
     offer: Option<(Time, Box<Offer>)>,
+    /// See [`Request::Hello`](tidecast_wire::message::Request::Hello).
+    pub(crate) installed: Option<Name>,
     /// The layout that the application was told.
     opened: Option<Layout>,
     transfer: Option<Transfer>,
@@ -137,6 +139,7 @@ impl DownloadState {
             last_report: None,
             outbox,
             offer: None,
+            installed: None,
             opened: None,
             transfer: None,
             edge_heard: Time::default(),

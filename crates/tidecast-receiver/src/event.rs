@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use tidecast_wire::ids::ChannelId;
 use tidecast_wire::keys::ChannelKey;
+use tidecast_wire::product::Lineage;
 use tidecast_wire::reception::Obstacle;
 use tidecast_wire::refusal::Refusal;
 use tidecast_wire::time::Time;
@@ -47,6 +48,9 @@ pub enum Event {
     NoMulticast(NoMulticast),
     /// Channels now come by this route. Until the first such event, they come natively.
     Rerouted(Route),
+    /// What the fleet says of a build whose index states no product. An install acts on it.
+    #[doc(hidden)]
+    Lineage(Lineage),
     /// An edge sent what no correct edge would, so the console is moving to another.
     EdgeMisbehaved(String),
     /// The console changed its mind about its line or its gateway.

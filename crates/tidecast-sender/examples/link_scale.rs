@@ -190,6 +190,7 @@ impl Edge {
             max_channels: Some(u8::MAX),
             only_looks: None,
             wants_proof: None,
+            installed: None,
         };
         self.say(moment, session, hello);
         self.say(moment, session, Request::Join(0));

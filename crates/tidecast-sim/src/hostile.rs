@@ -135,6 +135,7 @@ impl Hostile {
                 max_channels: Some(u8::MAX),
                 only_looks: None,
                 wants_proof: None,
+                installed: None,
             }));
             self.connection = Some((connection, around.now));
             return;
@@ -301,6 +302,7 @@ impl Session {
                 max_channels: Some(u8::MAX),
                 only_looks: None,
                 wants_proof: None,
+                installed: None,
             },
         })
     }

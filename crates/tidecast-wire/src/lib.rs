@@ -22,6 +22,7 @@ pub mod packet;
 pub mod pages;
 pub mod pass;
 pub mod processor;
+pub mod product;
 pub mod proof;
 pub mod reception;
 pub mod refusal;

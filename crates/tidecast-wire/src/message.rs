@@ -16,6 +16,7 @@ use crate::ids::{BlockIndex, ChannelId, ChannelIndex, Name};
 use crate::key_pass::KeyPass;
 use crate::layer_set::LayerSet;
 use crate::layout::Layout;
+use crate::product::Lineage;
 use crate::reception::{Obstacle, RepeaterInUse};
 use crate::refusal::Refusal;
 use crate::relay::{RelayNotice, RelayRequest};
@@ -122,6 +123,9 @@ pub enum Request {
         /// Set if it wants [`Notice::Grace`] with the offer. A gateway's client may read what another's download brings.
         #[n(21)]
         wants_proof: Option<bool>,
+        /// A part of the build that it has, if it wants to know whether the offered build is a version of that.
+        #[n(22)]
+        installed: Option<Name>,
     },
     /// Asks for a channel's announcement, keys and `MC_JOIN`.
     #[n(1)]
@@ -410,6 +414,9 @@ pub struct Offer {
     /// Which layers are open.
     #[n(6)]
     pub channel_status: ChannelStatus,
+    /// For a build's index or preview, what that can't say itself.
+    #[n(7)]
+    pub lineage: Option<Lineage>,
 }
 
 impl Offer {

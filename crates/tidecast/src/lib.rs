@@ -93,6 +93,8 @@ enum Command {
     /// Release or roll back a build, by moving a name that consoles ask for
     #[command(subcommand)]
     Branch(branches::Branches),
+    /// Give a product to builds that were published before 0.7
+    SetProduct(builds::SetProduct),
     /// Take a title down
     Withdraw(titles::Withdraw),
     /// Set or show the map of the provider's links
@@ -198,6 +200,7 @@ impl Command {
             Self::List(command) => command.run()?,
             Self::Reschedule(command) => command.run()?,
             Self::Branch(command) => command.run()?,
+            Self::SetProduct(command) => command.run()?,
             Self::Withdraw(command) => command.run()?,
             Self::Network(command) => command.run()?,
             Self::Plan(command) => command.run()?,

@@ -10,32 +10,18 @@ use crate::plain_name;
 /// The studios that a folder knows of, revoked ones too.
 pub struct Studios {
     prefixes: Vec<String>,
-    /// Only the fleet's own folder has a record of them all.
-    is_complete: bool,
 }
 
 impl Studios {
     pub fn known_to(fleet: &FleetDir) -> Result<Self> {
         let prefixes = certificates(fleet)?.iter().map(Certificate::prefix).collect();
-        Ok(Self { prefixes, is_complete: fleet.has_archive_key() })
+        Ok(Self { prefixes })
     }
 
     /// The prefix of the studio that is known to have a name.
     pub fn owner(&self, name: &Name) -> Option<&str> {
         let prefixes = self.prefixes.iter().map(String::as_str);
         prefixes.filter(|prefix| name.as_str().starts_with(prefix)).max()
-    }
-
-    /// Whether two names can be taken for one studio's, though it may have no certificate.
-    pub fn are_alike(&self, one: &Name, other: &Name) -> bool {
-        self.likely_owner(one) == self.likely_owner(other)
-    }
-
-    /// With no known owner, it is the name's first word, or in doubt, as many words as a studio's name may have.
-    fn likely_owner<'a>(&'a self, name: &'a Name) -> Option<&'a str> {
-        let mut prefixes = possible_owners(name);
-        self.owner(name)
-            .or_else(|| if self.is_complete { prefixes.next() } else { prefixes.next_back() })
     }
 }
 
@@ -110,27 +96,4 @@ fn names_in_use(fleet: &FleetDir) -> Result<Vec<Name>> {
     }
     let titles = client.committed_titles(None)?.into_iter().map(|title| title.name);
     Ok(titles.chain(client.committed_branches()?.0.into_keys()).collect())
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_digit_in_a_studios_name_does_not_make_two_studios_one() {
-        let known = ["team-6-", "team-17-"].map(String::from).to_vec();
-        let folders = [(known, true), (Vec::new(), false)];
-        for studios in folders.map(|(prefixes, is_complete)| Studios { prefixes, is_complete }) {
-            for (one, other, are_alike) in [
-                ("team6-race-1.0", "team17-secret-1.0", false),
-                ("team-6-race-1.0", "team-17-race-1.0", false),
-                ("2k-race", "4a-race", false),
-                ("team-6-race-1.0", "team-6-race-1.1-rc", true),
-                ("v1", "v2", true),
-            ] {
-                let found = studios.are_alike(&one.parse().unwrap(), &other.parse().unwrap());
-                assert_eq!(found, are_alike, "{one} and {other}");
-            }
-        }
-    }
 }

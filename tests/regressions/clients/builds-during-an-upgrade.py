@@ -37,6 +37,7 @@ def installs(branch: str, build: str) -> bool:
 
 
 def season(program: str, game: str) -> None:
+    os.environ["TIDECAST_PRODUCT"] = game
     publish(program, f"{game}-1", "")
     publish(program, f"{game}-2", "--preload")
     expect(f"{game}-2", "release_at", 1)
@@ -61,6 +62,7 @@ for edge, step in enumerate("abcd"):
         lab.start(edge)
         lab.admin("status --wait 1m")
 run(NEW, "withdraw old-a-2")
+os.environ["TIDECAST_PRODUCT"] = "old-a"
 sh(f"rm -r old-a-live*; {NEW} publish old-a-2 --name old-a-2 --preload --fleet fleet", check=False)
 if not installs("old-a-live", "old-a-2"):
     faults.append("the preload of 0.5 does not come back")

@@ -88,6 +88,7 @@ up.stop()
 
 up.program = NEW
 up.start()
+run(f"{NEW} set-product --fleet fleet game game-0 game-1 game-2 game-3")
 for folder in ["installed", *killed]:
     write(folder, SAVES)
     check(0, copy(folder, f"{folder}-back"))

@@ -1,6 +1,6 @@
 """A build that was published --from another to edges of 0.5 can be published again once it is withdrawn.
 
-The studio has the program under test, and the fleet is not upgraded yet. With CONTROL=1 there is no --from.
+The studio had 0.6 then, and everything has been upgraded since. With CONTROL=1 there is no --from.
 """
 
 import os
@@ -12,12 +12,15 @@ from harness.folders import install, publish, up
 def body():
     up.program = os.environ["TIDECAST_0_5"]
     up.start()
-    up.program = PROGRAM
+    up.program = os.environ["TIDECAST_0_6"]
     build = {"game.bin": noise(1, MB), "more.pak": noise(2, MB)}
     options = [] if CONTROL else ["--from", "kestrel-1.0"]
     publish("kestrel-1.0", {"game.bin": noise(1, MB)})
     publish("kestrel-1.1", build, *options)
     up.admin("withdraw", "kestrel-1.1")
+    up.stop()
+    up.program = PROGRAM
+    up.start()
     try:
         publish("kestrel-1.1", build, *options)
     except SetUpFailed as failure:

@@ -1,7 +1,7 @@
 """Another game must not replace the installed one, though their names differ only in digits.
 
 Expected: a build that shares no path and no byte with the installed one is refused, with nothing changed,
-unless it was published --from that one. With CONTROL=1 the names differ in a letter too.
+unless it is of the same product. With CONTROL=1 the names differ in a letter too.
 """
 
 from harness import CONTROL, MB, bug, fine, noise
@@ -12,7 +12,7 @@ def body():
     other = "xsku-20917" if CONTROL else "sku-20917"
     game = {"game.bin": noise("program", MB), "data/main.pak": noise("pack", 4 * MB)}
     publish("sku-10442", game)
-    publish(other, {"other/isles.pak": noise("isles", MB)})
+    publish(other, {"other/isles.pak": noise("isles", MB)}, "--product", "isles")
     install("sku-10442", "game", game)
     code, _ = get(other, "game")
     if gone := differences("game", game):

@@ -11,7 +11,7 @@ def body():
     one, other = (f"sku-{code}" + "-1.0" * CONTROL for code in (10442, 20917))
     games = {it: {"game.bin": noise("engine", MB), "data/main.pak": noise(it, 4 * MB)} for it in (one, other)}
     for name, game in games.items():
-        publish(name, game)
+        publish(name, game, "--product", name)
     install(one, "game", games[one])
     code, _ = get(other, "game")
     if gone := differences("game", games[one]):

@@ -1,6 +1,6 @@
 """A folder that was moved elsewhere can go back to the build that its own was published --from.
 
-With CONTROL=1 its record moves with it.
+It has lost its record. With CONTROL=1 it keeps that.
 """
 
 from harness import CONTROL, MB, bug, fine, noise, sh
@@ -13,7 +13,9 @@ def body():
     publish("kestrel-42", new, "--from", "kestrel-41")
     install("kestrel-42", "game", new)
     sh("mkdir", "library")
-    sh("mv", "game", *(["game.tidecast"] if CONTROL else []), "library")
+    sh("mv", "game", "library")
+    if not CONTROL:
+        sh("rm", "-r", "library/game/.tidecast")
     code, words = get("kestrel-41", "library/game")
     if code or differences("library/game", old):
         bug(f"the rollback was refused: {words}")

@@ -18,7 +18,7 @@ def body():
         install("kestrel-1.0", "disk/game", old, "--unicast-only")
         for name, build, path, offset, kind in [
             ("kestrel-1.1", new, "game/main.pak", -1, UNTIL_WRITTEN),
-            ("kestrel-1.0", old, "game.tidecast", 0, UNTIL_WRITTEN),
+            ("kestrel-1.0", old, "game/.tidecast/installed", 0, UNTIL_WRITTEN),
             ("kestrel-1.1", new, "game/main.pak", 5 * MB, FOR_GOOD),
         ]:
             spoil(f"disk/{path}", offset, kind)
@@ -29,7 +29,7 @@ def body():
                 if not kept.exists() or kept.stat().st_size > 2 * MB:
                     bug(f"with byte {offset} of {path} unreadable, its piece alone was not kept: {words}")
                 kept.unlink()
-            if code != 0 or differences("disk/game", build) or len(list(Path("disk/game").iterdir())) != 2:
+            if code != 0 or differences("disk/game", build) or len(list(Path("disk/game").iterdir())) != 3:
                 bug(f"with byte {offset} of {path} unreadable: {words}")
         shutil.rmtree("disk/game")
         Path("sectors").open("r+b").write(bytes(Path("sectors").stat().st_size))

@@ -17,9 +17,9 @@ use twox_hash::XxHash3_64;
 
 use super::copies::{self, Uncopyable};
 use super::moves::{self, move_if_free};
-use super::operations::{Change, Disk, FileStat, GoOn, Proven, Room, Stat, Traces, User};
+use super::operations::{Change, Disk, FileStat, GoOn, Marks, Proven, Room, Stat, Traces, User};
 use super::parents::Parents;
-use super::records::{self, if_present, replace};
+use super::records::{self, RECORD, if_present};
 use super::{extents, users};
 use crate::error::{Error, Result, cant};
 use crate::manifest::{WORK, parent};
@@ -28,8 +28,6 @@ use crate::manifest::{WORK, parent};
 const OPEN_FILES: usize = 8;
 /// With more changed paths than this, it is quicker to sync the whole file system.
 const SYNCED_SINGLY: usize = 64;
-/// The record's place if nothing can be written beside the folder.
-const INNER_RECORD: &str = ".tidecast/installed";
 
 /// A folder on this machine.
 pub struct Folder {
@@ -99,7 +97,7 @@ impl Folder {
         Self { parents, path, given, user, open, dirty, synced, proofs, moves_by_copy, _lock: None }
     }
 
-    /// Its files are reached through a descriptor, but its record and every verdict go by its path.
+    /// Its files are reached through a descriptor, but every verdict goes by its path.
     fn check_in_place(&self) -> io::Result<()> {
         let own = self.parents.top().dir_metadata()?;
         for path in [&self.given, &self.path] {
@@ -281,6 +279,11 @@ impl Disk for Folder {
                 is_shared: found.nlink() > 1 || !self.may_write(path, &found),
                 stamp: XxHash3_64::oneshot(marks.map(u64::to_le_bytes).as_flattened()),
                 written: XxHash3_64::oneshot(written.map(u64::to_le_bytes).as_flattened()),
+                marks: Marks {
+                    inode: found.ino(),
+                    modified: nanoseconds(found.mtime(), found.mtime_nsec()),
+                    changed: nanoseconds(found.ctime(), found.ctime_nsec()),
+                },
             })
         } else if found.is_symlink() {
             let target = self.parents.top().read_link_contents(path).map_err(cant("read", path))?;
@@ -386,25 +389,20 @@ impl Disk for Folder {
         self.open_file("", false).iter().for_each(|folder| records::set_label(folder, label));
     }
 
-    fn traces(&mut self) -> Traces {
-        records::traces(&self.path)
+    fn traces(&mut self) -> Result<Traces> {
+        records::traces(&self.path).map_err(cant("read the record beside", self.path.display()))
     }
 
     fn record(&mut self) -> Result<Vec<u8>> {
-        let inner = records::read(|| self.parents.top().read(INNER_RECORD))
-            .map_err(cant("read", INNER_RECORD))?;
-        let path = records::beside(&self.path);
-        let outer = || records::read(|| fs::read(&path)).map_err(cant("read", path.display()));
-        inner.map_or_else(|| Ok(outer()?.unwrap_or_default()), Ok)
+        let record = records::read(|| self.parents.top().read(RECORD));
+        Ok(record.map_err(cant("read", RECORD))?.unwrap_or_default())
     }
 
     fn set_record(&mut self, record: &[u8]) -> Result<()> {
-        if self.stat(INNER_RECORD)?.is_none()
-            && replace(&records::beside(&self.path), record).is_ok()
-        {
-            return Ok(());
-        }
-        replace(&self.path.join(INNER_RECORD), record).map_err(cant("write", INNER_RECORD))
+        records::replace(self.parents.top(), record).map_err(cant("write", RECORD))?;
+        self.check_in_place().map_err(cant("update", self.given.display()))?;
+        records::remove_outer(&self.path);
+        Ok(())
     }
 }
 
@@ -413,6 +411,10 @@ fn without_way_back(path: &Path) -> io::Result<PathBuf> {
     let path = std::path::absolute(path)?;
     let Some(back) = path.ancestors().find(|it| it.ends_with("..")) else { return Ok(path) };
     Ok(back.canonicalize()?.join(path.strip_prefix(back).expect("it is an ancestor")))
+}
+
+fn nanoseconds(seconds: i64, rest: i64) -> i64 {
+    seconds.saturating_mul(1_000_000_000).saturating_add(rest)
 }
 
 fn sync_one(file: File) -> io::Result<()> {

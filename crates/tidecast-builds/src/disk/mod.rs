@@ -13,7 +13,8 @@ pub mod users;
 pub use copies::Uncopyable;
 pub use folder::Folder;
 pub use operations::{
-    Change, Disk, FileStat, GoOn, Proven, Room, Stat, Traces, User, Walk, is_folder, read_stream,
-    remove_all,
+    Change, Disk, FileStat, GoOn, Marks, Proven, Room, Stat, Traces, User, Walk, is_folder,
+    read_stream, remove_all,
 };
+pub use records::RECORD_MAGIC;
 pub use spare::{Spare, aside};

@@ -36,20 +36,21 @@ pub trait Disk {
     fn user_of(&mut self, files: &[&str]) -> Option<User>;
     /// The record of what is installed, or no bytes.
     fn record(&mut self) -> Result<Vec<u8>>;
-    /// Replaces the record at once, and durably.
+    /// Replaces the record at once, and durably, and removes any from beside the folder. The work folder must exist.
     fn set_record(&mut self, record: &[u8]) -> Result<()>;
     /// Attaches a few bytes to the folder itself, if the disk can.
     fn set_label(&mut self, label: &[u8]);
     /// What there is to go by if the folder has no record.
-    fn traces(&mut self) -> Traces;
+    fn traces(&mut self) -> Result<Traces>;
 }
 
-/// Hints of the build in a folder that was moved or copied.
+/// Hints of the build in a folder. Each has no bytes if it is absent.
+#[derive(Clone, Default)]
 pub struct Traces {
-    /// Its label, or no bytes.
+    /// The record that versions up to 0.6 kept beside the folder. It stayed there when the folder was moved or deleted.
+    pub record: Vec<u8>,
+    /// The folder's label, which outlasts a record that is damaged or deleted.
     pub label: Vec<u8>,
-    /// The records beside it, of which one may have been its own.
-    pub records: Box<dyn Iterator<Item = Vec<u8>>>,
 }
 
 /// Says whether something that takes long should go on.
@@ -111,6 +112,22 @@ pub struct FileStat {
     pub stamp: u64,
     /// Changes when it is written, but not when it is moved or gets another mode.
     pub written: u64,
+    /// What a record notes of it, besides its size.
+    pub marks: Marks,
+}
+
+/// A file's identity on its disk, and its times in nanoseconds since 1970.
+#[derive(Clone, Copy, Debug, Default, PartialEq, minicbor::Encode, minicbor::Decode)]
+pub struct Marks {
+    /// Its inode's number.
+    #[n(0)]
+    pub inode: u64,
+    /// When it was last written, which any program may set.
+    #[n(1)]
+    pub modified: i64,
+    /// When it or its attributes last changed.
+    #[n(2)]
+    pub changed: i64,
 }
 
 /// A disk's free space.

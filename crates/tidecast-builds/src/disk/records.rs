@@ -1,26 +1,28 @@
-//! Where a folder's record is kept, and what is left to go by once the folder has moved without it.
+//! Where a folder's record is kept, and what is left to go by without it.
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{MetadataExt, PermissionsExt, fchown};
 use std::path::{Path, PathBuf};
 
+use cap_std::fs::{Dir, OpenOptions};
 use rustix::fs::{XattrFlags, fgetxattr, fsetxattr};
 use rustix::io::Errno;
 
 use super::operations::Traces;
+use crate::manifest::WORK;
 
-const EXTENSION: &str = "tidecast";
-/// An extended attribute of the folder, which a move keeps.
+/// It is inside the folder, so that it is copied, moved and deleted with its game. Versions up to 0.6 look here first.
+pub const RECORD: &str = ".tidecast/installed";
+const DRAFT: &str = ".tidecast/installed.new";
+/// How a record or a journal starts.
+pub const RECORD_MAGIC: &[u8] = b"tidecast install 1\n";
+/// The bits of a folder's mode that let others change it, and give new files its group.
+const SHARING: u32 = 0o2022;
+
+/// An extended attribute of the folder.
 const LABEL: &str = "user.tidecast.build";
 const MAX_LABEL_BYTES: usize = 1024;
-/// How many of the records beside a folder are read.
-const MAX_NEIGHBOURS: usize = 16;
-
-/// The record stays outside, so that the folder is exactly what the studio published.
-pub fn beside(folder: &Path) -> PathBuf {
-    folder.with_added_extension(EXTENSION)
-}
 
 /// A record that the disk has lost has no bytes, and is done without like one whose bytes are wrong.
 pub fn read(read: impl Fn() -> io::Result<Vec<u8>>) -> io::Result<Option<Vec<u8>>> {
@@ -30,13 +32,41 @@ pub fn read(read: impl Fn() -> io::Result<Vec<u8>>) -> io::Result<Option<Vec<u8>
     }
 }
 
-pub fn replace(path: &Path, bytes: &[u8]) -> io::Result<()> {
-    let draft = path.with_added_extension("new");
-    if_present(fs::remove_file(&draft))?;
-    let mut file = File::create_new(&draft)?;
+pub fn replace(top: &Dir, bytes: &[u8]) -> io::Result<()> {
+    let (folder, work) = (top.open(".")?.into_std(), top.open(WORK)?.into_std());
+    let _only_its_owner_or_root_may = share_like(&folder, &work);
+    if_present(top.remove_file(DRAFT))?;
+    let mut file =
+        top.open_with(DRAFT, OpenOptions::new().write(true).create_new(true))?.into_std();
+    let _some_disks_have_no_modes = file.set_permissions(fs::Permissions::from_mode(0o644));
     let written = file.write_all(bytes).and_then(|()| file.sync_all());
-    written.and_then(|()| fs::rename(&draft, path)).inspect_err(|_| _ = fs::remove_file(&draft))?;
-    File::open(path.parent().unwrap_or(path))?.sync_all()
+    written
+        .and_then(|()| top.rename(DRAFT, top, RECORD))
+        .inspect_err(|_| _ = top.remove_file(DRAFT))?;
+    work.sync_all()?;
+    folder.sync_all()
+}
+
+/// The work folder stays, so whoever may update the game must be able to use it after another user's update.
+fn share_like(folder: &File, work: &File) -> io::Result<()> {
+    let (like, mode) = (folder.metadata()?, work.metadata()?.mode());
+    work.set_permissions(fs::Permissions::from_mode(mode | like.mode() & SHARING))?;
+    fchown(work, None, Some(like.gid()))?;
+    fchown(work, Some(like.uid()), None)
+}
+
+pub fn traces(folder: &Path) -> io::Result<Traces> {
+    let path = beside(folder);
+    let record = if path.is_file() { read(|| fs::read(&path))? } else { None };
+    let label = File::open(folder).map(|it| label(&it)).unwrap_or_default();
+    Ok(Traces { record: record.unwrap_or_default(), label })
+}
+
+/// It would be believed again if the inner one were deleted.
+pub fn remove_outer(folder: &Path) {
+    if traces(folder).is_ok_and(|traces| traces.record.starts_with(RECORD_MAGIC)) {
+        let _its_folder_may_be_anothers = fs::remove_file(beside(folder));
+    }
 }
 
 pub fn set_label(folder: &File, new: &[u8]) {
@@ -45,25 +75,15 @@ pub fn set_label(folder: &File, new: &[u8]) {
     }
 }
 
-pub fn traces(folder: &Path) -> Traces {
-    let owner = folder.metadata().map(|found| found.uid()).ok();
-    let neighbours = folder.parent().and_then(|above| fs::read_dir(above).ok());
-    let mut records = Vec::from_iter(neighbours.into_iter().flatten().flatten().filter_map(|it| {
-        let found = (it.path().extension()? == EXTENSION).then(|| it.metadata().ok())??;
-        (found.is_file() && Some(found.uid()) == owner).then(|| it.path())
-    }));
-    // Those whose own folder has gone are the likeliest.
-    records.sort_by_cached_key(|path| (path.with_extension("").exists(), path.clone()));
-    let records = records.into_iter().take(MAX_NEIGHBOURS).filter_map(|path| fs::read(path).ok());
-    let label = File::open(folder).map(|it| label(&it)).unwrap_or_default();
-    Traces { label, records: Box::new(records) }
-}
-
 fn label(folder: &File) -> Vec<u8> {
     let mut label = vec![0; MAX_LABEL_BYTES];
     let length = fgetxattr(folder, LABEL, &mut label[..]).unwrap_or(0);
     label.truncate(length);
     label
+}
+
+fn beside(folder: &Path) -> PathBuf {
+    folder.with_added_extension("tidecast")
 }
 
 pub fn if_present<T>(outcome: io::Result<T>) -> io::Result<Option<T>> {

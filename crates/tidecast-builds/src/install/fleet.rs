@@ -12,6 +12,7 @@ use tidecast_console::{
     self as console, Control, Download, Event, FileSink, Line, Name, Options, ProvenReader,
     Refusal, Sink, Sockets, Wait, no_thread,
 };
+use tidecast_wire::product::{Lineage, Product};
 
 use super::control::InstallControl;
 use super::ranges::RangeSink;
@@ -59,12 +60,18 @@ struct Transfer<S> {
     install: InstallControl,
     events: Receiver<Event>,
     /// `None` once it has ended.
-    thread: Option<JoinHandle<std::result::Result<S, console::Error>>>,
+    thread: Option<JoinHandle<Outcome<S>>>,
     need: Need,
     follows_branch: bool,
     /// Since when the fleet has said that it has no such title.
     unknown_since: Option<Instant>,
+    lineage: Lineage,
 }
+
+/// What a transfer's thread does with its download.
+trait Job<S>: FnOnce(Download, &mut dyn FnMut(Event)) -> Outcome<S> + Send + 'static {}
+impl<S, F: FnOnce(Download, &mut dyn FnMut(Event)) -> Outcome<S> + Send + 'static> Job<S> for F {}
+type Outcome<S> = std::result::Result<S, console::Error>;
 
 #[derive(Clone, Copy, PartialEq)]
 enum Need {
@@ -76,19 +83,22 @@ enum Need {
 }
 
 impl Fleet<'_> {
-    pub fn fetch_index(&mut self) -> Result<Index> {
+    /// The wanted build's index, and any product that the fleet has given that build.
+    pub fn fetch_index(&mut self) -> Result<(Index, Option<Product>)> {
         self.index_of(&self.options.name.clone(), Need::Essential)
     }
 
-    fn index_of(&mut self, name: &Name, need: Need) -> Result<Index> {
+    fn index_of(&mut self, name: &Name, need: Need) -> Result<(Index, Option<Product>)> {
         loop {
             let download = self.download(name.clone(), false);
             // One byte more shows that a title is too long to be an index.
             let sink = RangeSink::new(slice::from_ref(&(0..Index::MAX_BYTES + 1)));
-            let transfer = self.spawn(download, sink, need)?;
-            match self.collect(transfer) {
+            let mut transfer = self.spawn(download, need, filling(sink))?;
+            match self.collect(&mut transfer) {
                 Err(error) if has_moved(&error) => {}
-                title => return Index::decode(&title?[0]),
+                title => {
+                    return Ok((Index::decode(&title?.bytes[0])?, transfer.lineage.product.take()));
+                }
             }
         }
     }
@@ -121,16 +131,18 @@ impl Fleet<'_> {
             Some(full) if full.object != part.object => Need::Own,
             _ => Need::Essential,
         };
-        self.spawn(download, sink, need)
+        self.spawn(download, need, filling(sink))
     }
 
-    fn spawn<S>(&self, download: Download, mut sink: S, need: Need) -> Result<Transfer<S>>
-    where
-        S: Sink + Send + 'static,
-    {
+    fn spawn<S: Send + 'static>(
+        &self,
+        download: Download,
+        need: Need,
+        job: impl Job<S>,
+    ) -> Result<Transfer<S>> {
         let download = self.control.steer(download, need != Need::Foreign);
         let ((tell, events), control) = (mpsc::channel(), download.control());
-        let run = move || download.run(&mut sink, &mut |event| _ = tell.send(event)).map(|_| sink);
+        let run = move || job(download, &mut |event| _ = tell.send(event));
         let thread = console::new_thread("download").and_then(|it| it.spawn(run));
         let thread = Some(thread.map_err(|cause| console::Error::from(no_thread(cause)))?);
         let (install, follows_branch) = (self.control.clone(), self.follows_branch);
@@ -142,14 +154,15 @@ impl Fleet<'_> {
             need,
             follows_branch,
             unknown_since: None,
+            lineage: Lineage::default(),
         })
     }
 
-    fn collect(&mut self, mut transfer: Transfer<RangeSink>) -> Result<Vec<Vec<u8>>> {
+    fn collect<S>(&mut self, transfer: &mut Transfer<S>) -> Result<S> {
         loop {
             self.report(Stage::Downloading, 0, 0)?;
             if let Some(sink) = transfer.poll(POLL, self.events)? {
-                return Ok(sink.bytes);
+                return Ok(sink);
             }
         }
     }
@@ -192,14 +205,22 @@ impl Source for Fleet<'_> {
     }
 
     fn fetch(&mut self, part: &Part, ranges: &[Range<u64>]) -> Result<Vec<Vec<u8>>> {
-        let transfer = self.spawn_part(part, RangeSink::new(ranges), false)?;
-        let all = self.collect(transfer)?;
+        let mut transfer = self.spawn_part(part, RangeSink::new(ranges), false)?;
+        let all = self.collect(&mut transfer)?.bytes;
         all.iter().zip(ranges).try_for_each(|(bytes, range)| check_length(bytes.len(), range))?;
         Ok(all)
     }
 
     fn look_up(&mut self, name: &Name) -> Result<Index> {
-        self.index_of(name, Need::Foreign)
+        Ok(self.index_of(name, Need::Foreign)?.0)
+    }
+
+    fn is_version_of(&mut self, installed: &Part) -> Result<Option<bool>> {
+        let download = self.download(self.options.name.clone(), false);
+        let download = download.having_installed(installed.name());
+        let mut transfer = self.spawn(download, Need::Essential, Download::look_up)?;
+        self.collect(&mut transfer)?;
+        Ok(transfer.lineage.replaces_installed)
     }
 
     fn report(&mut self, stage: Stage, done: u64, total: u64) -> Result<()> {
@@ -252,6 +273,7 @@ impl<S> Transfer<S> {
                     return Err(console::Error::Refused(Refusal::Replaced).into());
                 }
                 Ok(Event::Release { .. }) if self.need == Need::Foreign || self.follows_branch => {}
+                Ok(Event::Lineage(lineage)) => self.lineage = lineage,
                 Ok(event) => tell(event),
                 Err(RecvTimeoutError::Timeout) => break,
                 Err(RecvTimeoutError::Disconnected) => {
@@ -274,6 +296,12 @@ impl<S> Drop for Transfer<S> {
         self.download.cancel();
         let _nobody_asks_any_more = self.thread.take().map(JoinHandle::join);
         self.install.release();
+    }
+}
+
+fn filling<S: Sink + Send + 'static>(mut sink: S) -> impl Job<S> {
+    move |download: Download, events: &mut dyn FnMut(Event)| {
+        download.run(&mut sink, events).map(|_| sink)
     }
 }
 

@@ -11,6 +11,7 @@ pub use control::{InstallControl, InstallProgress};
 use fleet::Fleet;
 use tidecast_console::{Error, Event, Line, ObjectId, Options, Progress, Sockets};
 use tidecast_net::KernelSockets;
+use tidecast_wire::product::Product;
 
 use crate::disk::{Disk, Folder};
 use crate::error::{Result, cant};
@@ -25,6 +26,7 @@ pub struct Install {
     line: Line,
     control: InstallControl,
     expected: Option<BuildId>,
+    expected_product: Option<Product>,
     replace: bool,
     outwaits_expiry: bool,
 }
@@ -53,6 +55,7 @@ impl Install {
             line: Line::of_process(),
             control,
             expected: None,
+            expected_product: None,
             replace: false,
             outwaits_expiry: false,
         }
@@ -64,8 +67,15 @@ impl Install {
         Self { expected: Some(build), ..self }
     }
 
+    /// States the product that the name and the folder are for, as `publish` printed it. The install fails with
+    /// [`UnexpectedProduct`](crate::Error::UnexpectedProduct) if the build is of another. A folder or a
+    /// build that states no product is taken to be of this one.
+    pub fn expect_product(self, product: Product) -> Self {
+        Self { expected_product: Some(product), ..self }
+    }
+
     /// Deletes whatever build the folder holds. Without this, the install fails with
-    /// [`AnotherGame`](crate::Error::AnotherGame) if that is no version of the wanted one.
+    /// [`AnotherGame`](crate::Error::AnotherGame) if that is of another product.
     pub fn replacing(self) -> Self {
         Self { replace: true, ..self }
     }
@@ -93,17 +103,13 @@ impl Install {
 
     /// Fetches only the build's index, which has its size and those of its patches.
     pub fn look_up(self, events: &mut dyn FnMut(Event)) -> Result<Index> {
-        self.fleet(events).fetch_index()
+        Ok(self.fleet(events).fetch_index()?.0)
     }
 
     /// Makes `folder` the build, and tells `events` on this thread what its downloads do meanwhile.
     /// Like a download, it retries whatever can pass until it is cancelled.
     pub fn run(self, folder: impl AsRef<Path>, events: &mut dyn FnMut(Event)) -> Result<Installed> {
-        let (name, replace) = (self.options.name.clone(), self.replace);
-        self.work_on(folder.as_ref(), events, |disk, source, index| {
-            let branch = (name != index.full.owner).then(|| name.clone());
-            update(disk, source, index, Request { branch, replace })
-        })
+        self.work_on(folder.as_ref(), events, update)
     }
 
     /// Downloads ahead of its release a build that was published as a preload, or the one that a
@@ -115,8 +121,8 @@ impl Install {
         events: &mut dyn FnMut(Event),
     ) -> Result<Installed> {
         self.options.name = self.options.name.preview().ok_or(crate::error::Error::NotABuild)?;
-        self.work_on(folder.as_ref(), events, |disk, source, preview| {
-            preload(disk, source, preview).map(|()| 0)
+        self.work_on(folder.as_ref(), events, |disk, source, preview, request| {
+            preload(disk, source, preview, request).map(|()| 0)
         })
     }
 
@@ -124,18 +130,26 @@ impl Install {
         self,
         folder: &Path,
         events: &mut dyn FnMut(Event),
-        work: impl Fn(&mut dyn Disk, &mut dyn Source, &Index) -> Result<usize>,
+        work: impl Fn(&mut dyn Disk, &mut dyn Source, &Index, Request) -> Result<usize>,
     ) -> Result<Installed> {
         // The application may change its directory while this waits for a release.
         let folder = &std::path::absolute(folder).map_err(cant("find", folder.display()))?;
+        let (expected_product, replace) = (self.expected_product.clone(), self.replace);
         let (expected, mut fleet) = (self.expected, self.fleet(events));
         let (mut left, mut repeats) = (None, 0);
         let (index, patches) = loop {
-            let index = fleet.fetch_index()?;
+            let (index, given) = fleet.fetch_index()?;
             if let Some(expected) = expected.filter(|expected| *expected != index.build) {
                 let (expected, offered) = (ObjectId(expected.0), ObjectId(index.build.0));
                 return Err(Error::UnexpectedHash { expected, offered }.into());
             }
+            let name = &fleet.options.name;
+            let request = Request {
+                branch: (name.whole() != index.full.owner.as_str()).then(|| name.clone()),
+                replace,
+                product: agree(index.product.clone().or(given), expected_product.clone())?,
+                vouches_for_folder: expected_product.is_some(),
+            };
             // Edges may disagree about a branch for a moment, and a crowd must not spin meanwhile.
             repeats = if left == Some(index.build) { repeats + 1 } else { 0 };
             fleet.rest(repeats)?;
@@ -143,8 +157,8 @@ impl Install {
             let folder = &mut Folder::lock(folder)?;
             (fleet.folder, fleet.full) = (folder.path().into(), Some(index.full.clone()));
             fleet.outwaits_expiry = true;
-            fleet.follows_branch = fleet.options.name.whole() != index.full.owner.as_str();
-            match work(folder, &mut fleet, &index) {
+            fleet.follows_branch = request.branch.is_some();
+            match work(folder, &mut fleet, &index, request) {
                 Err(error) if fleet.follows_branch && fleet::has_moved(&error) => fleet.stop(),
                 outcome => break (index, outcome?),
             }
@@ -170,5 +184,15 @@ impl Install {
             follows_branch: false,
             arriving: None,
         }
+    }
+}
+
+/// The build's product, by its own word or else by the application's.
+fn agree(offered: Option<Product>, expected: Option<Product>) -> Result<Option<Product>> {
+    match (offered, expected) {
+        (Some(offered), Some(expected)) if offered != expected => {
+            Err(crate::error::Error::UnexpectedProduct { expected, offered })
+        }
+        (offered, expected) => Ok(offered.or(expected)),
     }
 }

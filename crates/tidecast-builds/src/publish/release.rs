@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 
 use tempfile::TempDir;
 use tidecast_wire::ids::Name;
+use tidecast_wire::product::Product;
 
 use super::draft::{Candidate, Draft};
 use super::packer;
@@ -30,22 +31,28 @@ pub struct Release<'a> {
 
 impl<'a> Release<'a> {
     /// Makes the full title, in a new folder inside `spool`.
-    pub fn new(name: &Name, build: &'a Build, spool: &Path, report: Report<'a>) -> Result<Self> {
-        Self::make(name, build, (spool, None), report)
+    pub fn new(
+        (name, product): (&Name, &Product),
+        build: &'a Build,
+        spool: &Path,
+        report: Report<'a>,
+    ) -> Result<Self> {
+        Self::make((name, Some(product)), build, (spool, None), report)
     }
 
     /// The same for a preload, whose full title and patches are encrypted. Their keys are in the
     /// index, so all but that can be released early, with the index's [preview](Index::preview).
     pub fn encrypted(
-        name: &Name,
+        (name, product): (&Name, &Product),
         build: &'a Build,
         spool: &Path,
         report: Report<'a>,
     ) -> Result<Self> {
-        Self::make(name, build, (spool, Some(Derivation::FromBytes)), report)
+        Self::make((name, Some(product)), build, (spool, Some(Derivation::FromBytes)), report)
     }
 
-    /// Makes again the full title of a build that has been published, which `is_listed` knows.
+    /// Makes again the full title of a build that has been published, which `is_listed` knows. Its own index
+    /// states no product, like those that were ever lost.
     pub fn again(
         (name, is_preload): (&Name, bool),
         is_listed: impl Fn(&Part) -> bool,
@@ -55,7 +62,7 @@ impl<'a> Release<'a> {
     ) -> Result<Self> {
         let ways = [None, Some(Derivation::FromBytes), Some(Derivation::FromHash)];
         for encryption in ways.into_iter().filter(|it| it.is_some() == is_preload) {
-            let release = Self::make(name, build, (spool, encryption), report)?;
+            let release = Self::make((name, None), build, (spool, encryption), report)?;
             if is_listed(&release.draft.index.full) {
                 return Ok(release);
             }
@@ -66,7 +73,7 @@ impl<'a> Release<'a> {
     }
 
     fn make(
-        name: &Name,
+        (name, product): (&Name, Option<&Product>),
         build: &'a Build,
         (spool, encryption): (&Path, Option<Derivation>),
         report: Report<'a>,
@@ -84,8 +91,16 @@ impl<'a> Release<'a> {
         let full = packer::write(None, (build, name), (&path, encryption), report)?;
         let parts = vec![(full.clone(), path)];
         let (patches, earlier, kin) = Default::default();
-        let index =
-            Index { build: build.id(), size: build.size(), serial: 1, full, patches, earlier, kin };
+        let index = Index {
+            build: build.id(),
+            size: build.size(),
+            serial: 1,
+            full,
+            patches,
+            earlier,
+            kin,
+            product: product.cloned(),
+        };
         Ok(Self {
             build,
             draft: Draft::new(index),
@@ -109,7 +124,7 @@ impl<'a> Release<'a> {
     }
 
     /// Records the studio's word that `old` is a version of the same game, as are those that its index has such
-    /// a word of. Either build may then replace the other in a folder, however little they share.
+    /// a word of. Either build may then replace the other in a folder that states no product.
     pub fn declare_version_of(&mut self, old: BuildId, its_index: Option<&Index>) {
         let kin = self.draft.index.kin.get_or_insert_default();
         kin.retain(|other| *other != old);

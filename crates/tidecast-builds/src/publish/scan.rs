@@ -7,7 +7,10 @@ use rayon::prelude::*;
 use super::tally::{Report, Tally, Task};
 use crate::disk::{Disk, Folder, Stat};
 use crate::error::{Error, Result};
-use crate::manifest::{BuildId, Draft, Kind, Manifest, PIECE, hash_piece, join, stays_inside};
+use crate::manifest::{
+    BuildId, Draft, Kind, Manifest, PIECE, WORK, hash_piece, join, stays_inside,
+};
+use crate::update::JOURNAL;
 
 /// A folder on the publisher's disk, with the hashes of all its files.
 pub struct Build {
@@ -27,6 +30,7 @@ pub struct Listing {
 
 impl Listing {
     /// Lists a folder, without the entries whose own names `leaves_out` picks, and all below those.
+    /// If it is an installed one, its record and downloads are left out too.
     pub fn of(path: &Path, leaves_out: fn(&str) -> bool) -> Result<Self> {
         let entries = list_all(&mut Folder::open(path)?, leaves_out)?;
         Ok(Self { path: path.into(), entries, leaves_out })
@@ -143,10 +147,18 @@ impl Build {
 
 /// Everything in the folder, in a manifest's order.
 fn list_all(folder: &mut Folder, leaves_out: fn(&str) -> bool) -> Result<Vec<(String, Stat)>> {
+    let is_installed = matches!(folder.stat(WORK)?, Some(Stat::Folder(_)));
+    if is_installed && folder.stat(JOURNAL)?.is_some() {
+        let why = "an update of the folder is unfinished, so it is no whole build".into();
+        return Err(Error::Forbidden { path: JOURNAL.into(), why });
+    }
     let (mut found, mut unlisted) = (Vec::new(), vec![String::new()]);
     while let Some(parent) = unlisted.pop() {
         for name in folder.list(&parent)?.into_iter().filter(|name| !leaves_out(name)) {
             let path = join(&parent, &name);
+            if is_installed && path == WORK {
+                continue;
+            }
             let why = match folder.stat(&path)? {
                 None if name.contains(char::REPLACEMENT_CHARACTER) => "its name is not UTF-8",
                 None => return Err(Error::Changed(path)),

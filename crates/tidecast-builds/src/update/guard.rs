@@ -99,7 +99,7 @@ impl Disk for Guard<'_> {
         self.disk.set_label(label);
     }
 
-    fn traces(&mut self) -> Traces {
+    fn traces(&mut self) -> Result<Traces> {
         self.disk.traces()
     }
 

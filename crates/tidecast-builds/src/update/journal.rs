@@ -5,7 +5,7 @@ use std::rc::Rc;
 use minicbor::bytes::ByteVec;
 use minicbor::{Decode, Encode};
 
-use super::kinship::Names;
+use super::identity::Identity;
 use super::record::{Record, pack, unpack};
 use super::source::Replaced;
 use super::work::{DRAFT, JOURNAL};
@@ -47,7 +47,7 @@ pub struct Notes {
     pub was_changed_in_place: bool,
     /// The target's.
     #[n(6)]
-    pub names: Option<Names>,
+    pub identity: Option<Identity>,
 }
 
 /// A change that can be undone.
@@ -112,7 +112,7 @@ impl Journal {
         if extra.is_empty() {
             journal.notes.was_changed_in_place = true;
             let build = title.as_ref().map(|title| title.owner.clone());
-            journal.notes.names = build.is_some().then_some(Names { build, ..Names::default() });
+            journal.notes.identity = Some(Identity { build, ..Identity::default() });
             journal.notes.route.extend(title.map(|title| (journal.target.id(), title)));
         } else if let Ok((notes, builds)) = minicbor::decode::<(Notes, Vec<ByteVec>)>(&extra) {
             let mut builds = builds.iter().map(|it| Rc::new(unpack(it).unwrap_or_default()));

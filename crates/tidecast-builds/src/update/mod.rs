@@ -1,14 +1,14 @@
 //! Installs, updates or repairs a folder: chooses the titles to take, and applies them in one transaction.
 
+mod admission;
 mod budget;
 mod claim;
 mod clearing;
 mod commit;
 mod guard;
+mod identity;
 mod journal;
 mod keeping;
-mod kinship;
-mod naming;
 mod obstacles;
 mod pieces;
 mod plan;
@@ -22,6 +22,7 @@ mod schedule;
 mod site;
 mod source;
 mod spelling;
+mod statement;
 mod supply;
 mod survey;
 mod transaction;
@@ -30,23 +31,26 @@ mod work;
 use std::collections::HashMap;
 use std::rc::Rc;
 
+use identity::Identity;
 use journal::{Journal, Notes};
-use kinship::{Links, Names};
 pub use pieces::Table as PiecesTable;
 pub use put_back::{Onto, put_back, put_back_on};
 use recognise::share_present;
-use record::Record;
+pub use record::{Record, Stamp};
 use room::check_download_fits;
 use route::{Route, decode_manifest};
 use site::Site;
 pub use source::{Replaced, Source, Stage};
 use source::{fetch_one, read};
+use statement::{Found, Statement};
 use survey::Survey;
 use tidecast_console::{Name, Refusal};
+use tidecast_wire::product::Product;
 use transaction::Transaction;
-use work::{JOURNAL, TAKEN, Work};
+pub(crate) use work::JOURNAL;
+use work::{TAKEN, Work};
 
-use crate::disk::{Disk, Traces, remove_all};
+use crate::disk::{Disk, remove_all};
 use crate::error::{Error, Result};
 use crate::index::{Index, Part, Patch, cheapest_route};
 use crate::manifest::{BuildId, Manifest, WORK};
@@ -56,9 +60,6 @@ const MAX_REPAIRS: usize = 3;
 /// An update that is refused keeps its downloads for the next try only if they are longer than this.
 const WORTH_KEEPING: u64 = 64 << 20;
 
-/// An extended attribute must fit in one block, which may have only 1 KiB.
-const KIN_IN_A_LABEL: usize = 8;
-
 /// How the application has asked for a build.
 #[derive(Clone, Default)]
 pub struct Request {
@@ -66,6 +67,10 @@ pub struct Request {
     pub branch: Option<Name>,
     /// Whether to delete another game that the folder holds, instead of failing.
     pub replace: bool,
+    /// The build's product if its index states none, by the fleet's word or else the application's.
+    pub product: Option<Product>,
+    /// Whether the application has stated the product, which then counts for a folder that states none.
+    pub vouches_for_folder: bool,
 }
 
 /// Makes the folder the build of `index`, and returns how many patches that took.
@@ -82,8 +87,14 @@ pub fn update(
 }
 
 /// Downloads the titles that an update to the build of `preview` will take, and changes no file.
-pub fn preload(disk: &mut dyn Disk, source: &mut dyn Source, preview: &Index) -> Result<()> {
-    let mut update = Update::new(Site::new(disk, source), preview, Request::default())?;
+pub fn preload(
+    disk: &mut dyn Disk,
+    source: &mut dyn Source,
+    preview: &Index,
+    request: Request,
+) -> Result<()> {
+    let mut update = Update::new(Site::new(disk, source), preview, request)?;
+    update.is_preload = true;
     let outcome = update.preload();
     update.site.source.stop();
     outcome
@@ -93,38 +104,54 @@ struct Update<'a> {
     site: Site<'a>,
     index: &'a Index,
     request: Request,
+    /// Whether it only downloads, by a preview.
+    is_preload: bool,
     work: Work,
     /// What the journal says, or will once there is one. With no record, its base is the empty build.
     journal: Journal,
-    installed_as: Names,
+    /// What the folder's record says.
+    recorded: Option<Statement>,
+    /// What the folder's label says, unless it has a record inside. A label outlives the files, so it only names a build to look for.
+    labelled: Option<Statement>,
     /// What the wanted build is to be recorded as.
-    names: Names,
+    identity: Identity,
     /// The patch that is being downloaded.
     arriving: Option<Patch>,
 }
 
 impl<'a> Update<'a> {
     fn new(mut site: Site<'a>, index: &'a Index, request: Request) -> Result<Self> {
-        let record = Record::decode(&site.disk.record()?).unwrap_or_default();
-        let (installed_as, base) = (record.names(), Rc::new(record.manifest));
+        let Found { recorded, labelled, patches } = Found::in_folder(&mut site.disk)?;
+        let base = recorded.as_ref().and_then(|it| it.manifest.clone()).unwrap_or_default();
         let journal = Journal::read(&mut site.disk, &base)?;
         let mut journal =
             journal.unwrap_or(Journal { target: base.clone(), base, ..Journal::default() });
         let known = std::mem::replace(&mut journal.patches, index.patches.clone());
-        journal.learn_patches([known, record.patches].concat());
+        journal.learn_patches([known, patches].concat());
         let work = Work::of(index.build);
-        let names = Names {
+        let identity = Identity {
             build: Some(index.full.owner.clone()),
-            branch: request.branch.clone(),
             kin: index.kin.clone().unwrap_or_default(),
-            are_whole: true,
+            product: index.product.clone().or(request.product.clone()),
         };
-        Ok(Self { site, index, request, work, journal, installed_as, names, arriving: None })
+        let (is_preload, arriving) = (false, None);
+        Ok(Self {
+            site,
+            index,
+            request,
+            is_preload,
+            work,
+            journal,
+            recorded,
+            labelled,
+            identity,
+            arriving,
+        })
     }
 
     fn run(&mut self) -> Result<usize> {
         let overtaken = self.overtaken_preloads();
-        let applied = if self.resume()? { 0 } else { self.advance()? };
+        let applied = if self.resume()? { 0 } else { self.by_any_route(Self::travel)? };
         for repairs in 0.. {
             self.record()?;
             let survey = Survey::take(&mut self.site, &self.journal, Stage::Finishing)?;
@@ -167,13 +194,13 @@ impl<'a> Update<'a> {
 
     fn preload(&mut self) -> Result<()> {
         let target = self.journal.target.id();
-        self.journal.base = self.journal.target.clone();
+        self.admit()?;
+        if self.journal.notes.is_binding {
+            self.journal.base = self.journal.target.clone();
+        }
         // The record may list a plain patch to the preload, which nobody gets before the release.
         let Index { full, patches, .. } = self.index;
         self.journal.patches.retain(|it| it.part.owner != full.owner || patches.contains(it));
-        if self.is_unknown()? {
-            self.recognise(Rc::default())?;
-        }
         if self.journal.base.id() == self.index.build {
             return Ok(());
         }
@@ -193,20 +220,19 @@ impl<'a> Update<'a> {
             clearing::undo(&mut self.site, &mut self.journal)?;
         }
         if !self.journal.notes.is_binding {
-            return remove_all(&mut self.site.disk, TAKEN).map(|()| false);
+            remove_all(&mut self.site.disk, TAKEN)?;
+            return self.admit().map(|()| false);
         }
         self.journal.notes.replaced.iter().for_each(|file| self.site.source.tell(file.clone()));
+        self.admit()?;
         let unfinished = self.journal.target.id();
         if unfinished == self.index.build {
-            self.journal.notes.names.iter().for_each(|names| self.names.inherit(names));
             self.work.remove_others(&mut self.site.disk)?;
             let full = Some(&self.index.full);
             return Transaction::resume(&mut self.site, &mut self.journal, full)
                 .run()
                 .map(|()| true);
         }
-        let wanted = self.wanted()?;
-        self.check_kinship(&wanted)?;
         let full = self.index.earlier.iter().find(|it| it.0 == unfinished).map(|it| &it.1);
         // Patches can only start from a whole build. It is not the wanted one, so the journal stays.
         match Transaction::resume(&mut self.site, &mut self.journal, full).run() {
@@ -225,15 +251,6 @@ impl<'a> Update<'a> {
             (journal.target.clone(), Vec::new(), notes);
         self.site.disk.sync()?;
         remove_all(&mut self.site.disk, TAKEN)
-    }
-
-    /// Goes from the base to the wanted build, and returns how many patches that took.
-    fn advance(&mut self) -> Result<usize> {
-        if !self.journal.notes.is_binding && self.is_unknown()? {
-            let wanted = self.wanted()?;
-            self.recognise(wanted)?;
-        }
-        self.by_any_route(|this, patches| this.travel(patches))
     }
 
     /// Tries the cheapest patches, and others or none if those can't be had. Returns how many it took.
@@ -303,7 +320,7 @@ impl<'a> Update<'a> {
             if is_first || !patches.is_empty() { self.titles(patches) } else { Vec::new() };
         if titles.is_empty() {
             let wanted = self.wanted()?;
-            self.aim_at(wanted)?;
+            self.aim_at(wanted);
         }
         // To check the build that is installed must not end the download of the next.
         if self.journal.base.id() != self.index.build || self.journal.notes.is_binding || is_first {
@@ -325,7 +342,7 @@ impl<'a> Update<'a> {
             route.add((*id, build.into()), part, &table)?;
         }
         if !titles.is_empty() {
-            self.aim_at(route.end().clone())?;
+            self.aim_at(route.end().clone());
         }
         let mut transaction =
             Transaction::new(&mut self.site, &mut self.journal, route, &self.index.full);
@@ -336,10 +353,8 @@ impl<'a> Update<'a> {
         transaction.run()
     }
 
-    fn aim_at(&mut self, target: Rc<Manifest>) -> Result<()> {
-        self.check_kinship(&target)?;
-        (self.journal.target, self.journal.notes.names) = (target, Some(self.names.clone()));
-        Ok(())
+    fn aim_at(&mut self, target: Rc<Manifest>) {
+        (self.journal.target, self.journal.notes.identity) = (target, Some(self.identity.clone()));
     }
 
     /// To find out after the downloads that they can't be applied would waste them.
@@ -353,121 +368,6 @@ impl<'a> Update<'a> {
         };
         let certain = if is_first { lacking.max(growth) } else { lacking };
         check_download_fits(&mut self.site.disk, certain, (growth, size))
-    }
-
-    /// Fails if the folder holds another game, which the wanted build would delete. It asks only once.
-    fn check_kinship(&mut self, wanted: &Manifest) -> Result<()> {
-        let Index { build, earlier, full, .. } = self.index;
-        if std::mem::replace(&mut self.request.replace, true) {
-            return Ok(());
-        }
-        let mut is_there = false;
-        for old in self.journal.builds().filter(|old| old.entries().len() > 0) {
-            let id = old.id();
-            let length = |patch: &Patch| patch.part.length;
-            let route = |ends| cheapest_route(&self.journal.patches, ends, length);
-            let cost = route((id, *build)).map(|route| route.iter().map(length).sum::<u64>());
-            let links = Links {
-                follows: earlier.iter().any(|it| it.0 == id)
-                    || cost.is_some()
-                    || route((*build, id)).is_some(),
-                reused: cost.map_or(0.0, |cost| {
-                    1.0 - cost as f64 / (full.length - full.frames_at).max(1) as f64
-                }),
-            };
-            // Version 0.5 recorded no name, but the index may have it.
-            let leading_there =
-                self.journal.patches.iter().filter(|it| it.to == id).map(|it| &it.part);
-            let listed = earlier.iter().filter(|it| it.0 == id).map(|it| &it.1);
-            let listed_as = listed.chain(leading_there).next().map(|part| &part.owner);
-            let known_as = self.journal.notes.names.iter().chain([&self.installed_as]);
-            let mut known_as = known_as
-                .map(|it| Names { build: it.build.as_ref().or(listed_as).cloned(), ..it.clone() });
-            let is_version =
-                |it: &Names| kinship::are_versions((old, it), (wanted, &self.names), links);
-            if let Some(mut earlier) = known_as.find(|it| id == *build || is_version(it)) {
-                // An unfinished update to another build may have been replacing the game.
-                if self.journal.notes.names.is_none() || self.journal.target.id() == *build {
-                    earlier.kin.splice(..0, (id != *build).then_some(id));
-                    self.names.inherit(&earlier);
-                }
-                return Ok(());
-            }
-            // The record outlives a folder that was deleted.
-            is_there |=
-                self.journal.notes.is_binding || recognise::is_there(&mut self.site.disk, old);
-        }
-        let name = self
-            .installed_as
-            .build
-            .as_ref()
-            .map_or("a game".into(), |it| format!("{:?}", it.as_str()));
-        if is_there { Err(Error::AnotherGame(name)) } else { Ok(()) }
-    }
-
-    /// Whether the folder has files, and no record of the build that they are.
-    fn is_unknown(&mut self) -> Result<bool> {
-        if !self.has_anything()? {
-            return Ok(false);
-        }
-        let recorded = self.journal.base.clone();
-        if !recognise::is_there(&mut self.site.disk, &recorded) {
-            return Ok(true);
-        }
-        // A backup that is put back brings its own label, but so does an add-on that is copied in.
-        let labelled = decode_label(&self.site.disk.traces().label);
-        let Some((id, full, _)) = labelled.filter(|it| it.0 != recorded.id()) else {
-            return Ok(false);
-        };
-        match self.fetch_manifest(&full, id) {
-            Err(error) if is_unavailable(&error) => Ok(false),
-            labelled => Ok(recognise::has_replaced(&mut self.site.disk, &*labelled?, &recorded)),
-        }
-    }
-
-    /// Guesses which build a folder is, if it is more like one than like `best`. A guess only says which
-    /// hashes to look for and which patches to try.
-    fn recognise(&mut self, mut best: Rc<Manifest>) -> Result<()> {
-        let Traces { label, records } = self.site.disk.traces();
-        // If the folder is the wanted build, no other candidate will take a stale record's place.
-        let mut recorded = self.journal.base.clone();
-        if let Some((.., names)) = decode_label(&label).filter(|(id, ..)| *id == best.id())
-            && recorded.entries().len() > 0
-        {
-            self.consider(best.clone(), names, &mut recorded);
-        }
-        for record in records.filter_map(|bytes| Record::decode(&bytes)) {
-            let names = record.names();
-            if self.consider(record.manifest.into(), names, &mut best) {
-                self.journal.learn_patches(record.patches);
-            }
-        }
-        let labelled = decode_label(&label).filter(|(id, ..)| *id != best.id());
-        let earlier = self.index.earlier.iter().map(|(id, full)| {
-            (*id, full.clone(), Names { build: Some(full.owner.clone()), ..Names::default() })
-        });
-        for (id, full, names) in labelled.into_iter().chain(earlier) {
-            match self.fetch_manifest(&full, id) {
-                Err(error) if is_unavailable(&error) => {}
-                candidate => _ = self.consider(candidate?, names, &mut best),
-            }
-        }
-        Ok(())
-    }
-
-    /// Makes `candidate` the guess if the folder is more like it than like `best`, and says so.
-    fn consider(&mut self, candidate: Rc<Manifest>, names: Names, best: &mut Rc<Manifest>) -> bool {
-        let (disk, index) = (&mut self.site.disk, self.index);
-        let [leads_here, does_best] = [candidate.id(), best.id()]
-            .map(|id| id == index.build || index.earlier.iter().any(|it| it.0 == id));
-        // Of a game and its add-on, the one to update is the one that leads to the wanted build.
-        let is_likelier = recognise::is_likelier(disk, &candidate, best)
-            || leads_here && !does_best && recognise::holds_both(disk, &candidate, best);
-        if is_likelier {
-            (self.journal.base, self.journal.target) = (candidate.clone(), candidate.clone());
-            (self.journal.notes.is_guess, self.installed_as, *best) = (true, names, candidate);
-        }
-        is_likelier
     }
 
     /// The manifest of the wanted build.
@@ -491,23 +391,22 @@ impl<'a> Update<'a> {
     /// Ends a transaction, after which the folder is the wanted build.
     fn record(&mut self) -> Result<()> {
         self.arrive(Notes::default())?;
-        let mut names = self.names.clone();
-        let extra = minicbor::to_vec(&names).expect("a vector takes anything");
-        let (disk, build) = (&mut self.site.disk, &self.journal.target);
+        let build = &self.journal.target;
+        self.identity.kin.retain(|kin| *kin != self.index.build);
+        let stamps = Vec::from_iter(build.files().map(|file| {
+            let found = self.site.proven(file.path, &build.hashes()[file.piece_numbers()])?;
+            Some(Stamp { size: found.size, marks: found.marks })
+        }));
+        let (disk, extra) = (&mut self.site.disk, Record::extra(&self.identity, &stamps));
         let new = Record::encode(build, (&self.journal.patches, Some(&self.index.full)), &extra);
-        let old = disk.record()?;
-        if old != new {
+        if disk.record()? != new {
             let written = self.work.make(disk).and_then(|()| disk.set_record(&new));
             // To check a folder takes no right to write.
-            if written.is_err()
-                && Record::decode(&old).is_none_or(|it| it.manifest.id() != self.index.build)
-            {
-                return written;
+            if self.recorded.as_ref().is_none_or(|it| it.id != self.index.build) {
+                written?;
             }
         }
-        names.kin.truncate(KIN_IN_A_LABEL);
-        let label = minicbor::to_vec((self.index.build, &self.index.full, names));
-        disk.set_label(&label.expect("a vector takes anything"));
+        disk.set_label(&self.identity.label(self.index));
         Journal::remove(disk)?;
         self.work.remove(disk)
     }
@@ -520,7 +419,6 @@ impl<'a> Update<'a> {
             Error::InTheWay(_)
             | Error::InUse { .. }
             | Error::Barred(_)
-            | Error::AnotherGame(_)
             | Error::DiskFull { .. }
             | Error::UnfitDisk { .. } => {
                 let downloaded: u64 = self.work.downloads(disk)?.iter().map(|it| it.1).sum();
@@ -530,10 +428,6 @@ impl<'a> Update<'a> {
         };
         if is_futile && disk.stat(JOURNAL)?.is_none() { self.work.remove(disk) } else { Ok(()) }
     }
-}
-
-fn decode_label(label: &[u8]) -> Option<(BuildId, Part, Names)> {
-    minicbor::decode(label).ok().filter(|(_, full, _): &(_, Part, _)| full.check().is_ok())
 }
 
 /// Whether the fleet won't give this console one title, though it may give it others.

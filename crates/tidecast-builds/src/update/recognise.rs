@@ -1,7 +1,9 @@
-//! Tells which build is in a folder that has no record, as after a copy or an install from a disc.
+//! Compares a folder with builds that it may hold. That never shows which game it is, only which version.
 
-use crate::disk::{Disk, Stat};
-use crate::manifest::{Manifest, PIECE, Piece, hash_piece};
+use super::site::Site;
+use crate::disk::{Disk, Stat, Walk};
+use crate::error::Result;
+use crate::manifest::{Entry, Kind, Manifest, PIECE, Piece, hash_piece};
 
 /// How many pieces are read for each build that it might be.
 const SAMPLES: usize = 64;
@@ -15,14 +17,47 @@ pub fn is_likelier(disk: &mut dyn Disk, candidate: &Manifest, rival: &Manifest) 
         && own.max(likeness(disk, candidate, &Manifest::default())) > 0.5
 }
 
-/// Whether the folder has most of what only each of two builds has, as when an add-on was copied into a game.
-pub fn holds_both(disk: &mut dyn Disk, one: &Manifest, other: &Manifest) -> bool {
-    likeness(disk, one, other) > 0.5 && likeness(disk, other, one) > 0.5
+/// Whether the folder has every byte of a build, which must have some.
+pub fn is_whole(site: &mut Site, build: &Manifest) -> Result<bool> {
+    // A sample rules most builds out before any long file is read.
+    if likeness(&mut site.disk, build, &Manifest::default()) < 1.0 {
+        return Ok(false);
+    }
+    let mut walk = Walk::default();
+    for entry in build.entries() {
+        let found = walk.stat(&mut site.disk, entry)?;
+        if entry.kind.is_file() && !is_right(site, (build, entry), found)? {
+            return Ok(false);
+        }
+    }
+    Ok(true)
 }
 
-/// Whether the folder is like `candidate`, and lacks most of what only `recorded` has.
-pub fn has_replaced(disk: &mut dyn Disk, candidate: &Manifest, recorded: &Manifest) -> bool {
-    likeness(disk, recorded, candidate) <= 0.5 && is_likelier(disk, candidate, recorded)
+/// The first path at which the folder has something other than what a build has there.
+pub fn first_clash(site: &mut Site, build: &Manifest) -> Result<Option<String>> {
+    let mut walk = Walk::default();
+    for entry in build.entries() {
+        let found = walk.stat(&mut site.disk, entry)?;
+        if found.is_some() && !is_right(site, (build, entry), found)? {
+            return Ok(Some(entry.path.into()));
+        }
+    }
+    Ok(None)
+}
+
+fn is_right(
+    site: &mut Site,
+    (build, entry): (&Manifest, Entry),
+    found: Option<Stat>,
+) -> Result<bool> {
+    Ok(match (entry.kind, found) {
+        (Kind::Folder { .. }, Some(Stat::Folder(_))) => true,
+        (Kind::Link { target }, Some(Stat::Link(found))) => target == found,
+        (Kind::File { size, .. }, Some(Stat::File(file))) if size == file.size => {
+            *site.hashes(entry.path, file)? == build.hashes()[entry.piece_numbers()]
+        }
+        _ => false,
+    })
 }
 
 /// The share of a sample of `candidate`'s pieces that the folder has. Only pieces that `rival` lacks

@@ -1,30 +1,44 @@
 //! What a console stores about a build: in the record once it is installed, and in the journal
 //! while the folder is between two builds.
 
+use minicbor::{Decode, Encode};
 use zstd::zstd_safe::{MAGIC_SKIPPABLE_START, find_frame_compressed_size};
 
-use super::kinship::Names;
+use super::identity::Identity;
 use crate::compression::{compress, inflate_within};
+use crate::disk::{Marks, RECORD_MAGIC as MAGIC};
 use crate::index::{Part, Patch};
 use crate::manifest::{MAX_MANIFEST_BYTES, Manifest};
 
-const MAGIC: &[u8] = b"tidecast install 1\n";
 /// A skippable frame starts with its kind and its length.
 const SKIPPABLE_HEADER: usize = 8;
 
+/// A file as it was when its bytes were last proven. Stamps can lie, so nothing may trust one in place of a hash.
+#[derive(Clone, Copy, Debug, PartialEq, Encode, Decode)]
+pub struct Stamp {
+    /// Its length.
+    #[n(0)]
+    pub size: u64,
+    /// Its identity and its times.
+    #[n(1)]
+    pub marks: Marks,
+}
+
+/// A record or a journal.
 #[derive(Default)]
 pub struct Record {
+    /// The installed build's, or the target's.
     pub manifest: Manifest,
     /// Those of the last index that was seen. An older build's index can't list the way back to it.
     pub patches: Vec<Patch>,
     /// In a record, the build's full title. In a journal of 0.5, the title that was being applied.
     pub title: Option<Part>,
-    /// A record's names or a journal's notes, in a zstd frame of the kind that 0.5 skips.
+    /// A record's identity and then its stamps, or a journal's notes, in a zstd frame of the kind that 0.5 skips.
     pub extra: Vec<u8>,
 }
 
 impl Record {
-    pub fn encode(
+    pub(super) fn encode(
         manifest: &Manifest,
         (patches, title): (&[Patch], Option<&Part>),
         extra: &[u8],
@@ -38,12 +52,20 @@ impl Record {
         [MAGIC, blake3::hash(&body).as_bytes(), &body].concat()
     }
 
-    /// A record of 0.5 has the build's name only if a patch leads there.
-    pub fn names(&self) -> Names {
-        let id = self.manifest.id();
-        let leading_here = self.patches.iter().find(|patch| patch.to == id).map(|it| &it.part);
-        let build = self.title.as_ref().or(leading_here).map(|part| part.owner.clone());
-        Names { build, ..minicbor::decode(&self.extra).unwrap_or_default() }
+    /// The `extra` of a record.
+    pub(super) fn extra(identity: &Identity, stamps: &[Option<Stamp>]) -> Vec<u8> {
+        let parts = [minicbor::to_vec(identity), minicbor::to_vec(stamps)];
+        parts.map(|bytes| bytes.expect("a vector takes anything")).concat()
+    }
+
+    pub(super) fn identity(&self) -> Identity {
+        minicbor::decode(&self.extra).unwrap_or_default()
+    }
+
+    /// For each of the manifest's files, its stamp if it was proven. A record from before 0.7 has none.
+    pub fn stamps(&self) -> Vec<Option<Stamp>> {
+        let mut decoder = minicbor::Decoder::new(&self.extra);
+        decoder.skip().and_then(|()| decoder.decode()).unwrap_or_default()
     }
 
     /// One that is torn or damaged counts as none.

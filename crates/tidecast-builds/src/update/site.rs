@@ -63,6 +63,13 @@ impl<'a> Site<'a> {
         Ok(hashes)
     }
 
+    /// The file at `path`, if it has been read to have these hashes and has not changed since.
+    pub fn proven(&mut self, path: &str, wanted: &[PieceHash]) -> Option<FileStat> {
+        let Ok(Some(Stat::File(found))) = self.disk.stat(path) else { return None };
+        let (stamp, hashes) = self.seen.get(&self.key(path))?;
+        (*stamp == found.stamp && **hashes == *wanted).then_some(found)
+    }
+
     pub fn hash_at(&mut self, file: &mut Option<Proven>, at: u64, len: usize) -> Result<PieceHash> {
         self.advance(len as u64)?;
         let bytes = &mut self.buffer[..len];

@@ -1,6 +1,6 @@
 //! An update's own files, which are inside the folder so that they are on its disk.
 //!
-//! `.tidecast/journal` exists while the folder is between two builds, and `.tidecast/taken/` then has
+//! `.tidecast/installed` is the record, which stays. `.tidecast/journal` exists while the folder is between two builds, and `.tidecast/taken/` then has
 //! the old files that were claimed. `.tidecast/BUILD/` has the downloads that lead to one build, and its
 //! *staged* files. Each of those is named by its number in the manifest, and has new pieces at their
 //! true offsets, with holes between. Each build on the way has a folder of staged files in there.
@@ -146,7 +146,7 @@ impl Work {
 
     fn others(&self, disk: &mut dyn Disk, are_preloads: bool) -> Result<Vec<Self>> {
         let mut others = Vec::new();
-        for name in disk.list(WORK)?.into_iter().filter(|name| name.len() == ID_DIGITS) {
+        for name in disk.list(WORK)?.into_iter().filter(|name| is_of_a_build(name)) {
             let other = Self(join(WORK, &name));
             if other != *self && other.is_preload(disk)? == are_preloads {
                 others.push(other);
@@ -163,6 +163,10 @@ impl Work {
         [TAKEN, DRAFT, &self.0].into_iter().try_for_each(|path| remove_all(disk, path))?;
         disk.change(WORK, Change::RemoveIfEmpty)
     }
+}
+
+fn is_of_a_build(name: &str) -> bool {
+    name.len() == ID_DIGITS && name.bytes().all(|digit| digit.is_ascii_hexdigit())
 }
 
 /// Where the file with this path goes once it is claimed, however it is spelled.

@@ -107,7 +107,7 @@ fn damaged_pieces_are_neither_put_back_nor_counted_on() {
 fn a_mod_survives_an_update_a_rollback_and_another_game_and_needs_its_own_version() {
     let other = Tree::default().file(PACK, noise(5, MIB).repeat(65));
     let builds = [("kestrel-1.0", &game()), ("kestrel-1.1", &shifted()), ("hawk-1.0", &other)];
-    let studio = Studio::with_names(&builds, 1, None);
+    let studio = Studio::declaring(&builds, 1);
     for (from, to) in [(0, 1), (1, 0), (0, 2)] {
         let mut player = Player::with(&studio, from);
         player.request.replace = to == 2;

@@ -18,9 +18,12 @@ fn an_index_is_found_whatever_its_bases_were_at_the_time() {
         fs::write(folder.join("data"), noise(1, 9000 + nth)).unwrap();
         Build::scan(&folder, OutwardLinks::Refuse, QUIET).unwrap()
     });
-    let release =
-        |nth: usize| Release::new(&names[nth], &builds[nth], spool.path(), QUIET).unwrap();
-    let preload = Release::encrypted(&names[0], &builds[0], spool.path(), QUIET).unwrap();
+    let product = "game".parse().unwrap();
+    let release = |nth: usize| {
+        Release::new((&names[nth], &product), &builds[nth], spool.path(), QUIET).unwrap()
+    };
+    let preload =
+        Release::encrypted((&names[0], &product), &builds[0], spool.path(), QUIET).unwrap();
     let bases = [(1, release(1).index()), (0, preload.index())];
     let mut again = release(2);
     bases.iter().for_each(|(nth, index)| again.consider(&builds[*nth], Some(index)).unwrap());

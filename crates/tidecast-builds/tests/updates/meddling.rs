@@ -142,6 +142,7 @@ fn play(seed: u64) -> (usize, usize) {
         let (trial, mut builds) = (format!("seed {seed}, trial {trial}"), vec![at]);
         // With no record, the files of the old build may be taken for the player's.
         let is_known = random.random_bool(0.85);
+        player.request.vouches_for_folder = !is_known;
         if !is_known {
             player.disk.set_record(&[]).unwrap();
         }

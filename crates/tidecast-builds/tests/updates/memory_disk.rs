@@ -22,6 +22,7 @@ pub struct MemoryDisk {
     renames: Vec<Rename>,
     edits: Vec<(usize, Edit)>,
     record: Vec<u8>,
+    pub traces: Traces,
     pub has_no_holes: bool,
     /// A file's stamps then show only which it is.
     pub has_no_times: bool,
@@ -181,6 +182,7 @@ impl Disk for MemoryDisk {
                     is_shared: self.linked.contains(inode),
                     stamp: ((*inode as u64) << 32) + changes,
                     written: changes,
+                    marks: Default::default(),
                 })
             }
         }))
@@ -300,8 +302,8 @@ impl Disk for MemoryDisk {
 
     fn set_label(&mut self, _: &[u8]) {}
 
-    fn traces(&mut self) -> Traces {
-        Traces { label: Vec::new(), records: Box::new(std::iter::empty()) }
+    fn traces(&mut self) -> Result<Traces, Error> {
+        Ok(self.traces.clone())
     }
 
     fn record(&mut self) -> Result<Vec<u8>, Error> {
@@ -309,7 +311,7 @@ impl Disk for MemoryDisk {
     }
 
     fn set_record(&mut self, record: &[u8]) -> Result<(), Error> {
-        self.record = record.into();
+        (self.record, self.traces) = (record.into(), Traces::default());
         Ok(())
     }
 }

@@ -4,13 +4,14 @@ use tidecast_builds::internals::{Change, Disk};
 use tidecast_builds::{Error, Part, Patch};
 
 use crate::player::{JOURNAL, Player};
+use crate::products::{refusal, vouch, with_one_engine};
 use crate::studio::Studio;
 use crate::tree::{MIB, Tree, noise};
 
 const SAVE: &[u8] = b"level 57, after 300 hours";
 
 /// A record or a journal of 0.5 is a record without its last frame. `change` gets its patches and its title.
-fn old_record(
+pub fn old_record(
     studio: &Studio,
     number: usize,
     change: fn(&mut (Vec<Patch>, Option<Part>)),
@@ -33,62 +34,22 @@ fn interrupted(studio: &Studio) -> Player {
 }
 
 #[test]
-fn a_folder_whose_record_names_no_branch_follows_its_own_and_refuses_another_game() {
-    let game = Tree::of(&[("game", 90_000), ("af31.pak", MIB)]);
-    let shifted = [b"+", game.bytes("af31.pak")].concat();
-    let renamed = Tree::default().file("game", "2").file("c07e.pak", shifted.clone());
-    let alike = Tree::default().file("game", "2").file("af31.pak", shifted);
-    for (old, new, tree, patches, is_named, is_version) in [
-        ("kestrel-beta-0.9", "kestrel-1.0", &alike, 0, true, true),
-        ("hawk-41", "hawk-42", &renamed, 1, true, true),
-        ("wren-1.0", "wren-1.1", &renamed, 1, false, true),
-        ("kestrel-1.0", "hawk-1.0", &alike, 0, false, false),
-    ] {
-        let studio = Studio::with_names(&[(old, &game), (new, tree)], patches, None);
-        let mut player = Player::with(&studio, 0);
-        let record = old_record(&studio, 0, if is_named { |_| {} } else { |head| head.1 = None });
-        player.disk.set_record(&record).unwrap();
-        player.request.branch = "live".parse().ok();
-        match player.try_get(&studio, 1) {
-            Ok(_) | Err(Error::AnotherGame(_)) => {}
-            Err(error) => panic!("{new}: {error}"),
+fn a_folder_whose_record_names_no_build_needs_the_fleets_word_or_the_launchers() {
+    let [game, other] = &with_one_engine(4);
+    for (patches, is_on_the_branch) in [(0, false), (1, false), (1, true)] {
+        let mut studio = Studio::of_0_6(&[("kestrel-1.0", game), ("kestrel-1.1", other)], patches);
+        let mut player = <Player>::default();
+        game.write_to(&mut player.disk);
+        player.disk.traces.record = old_record(&studio, 0, |head| head.1 = None);
+        player.request.branch = "kestrel-live".parse().ok();
+        if is_on_the_branch {
+            studio.versions.insert("kestrel-1.0", true);
+        } else {
+            assert!(matches!(refusal(&mut player, &studio, 1), Error::UnknownGame { .. }));
+            vouch(&mut player, "game");
         }
-        assert_eq!(&player.tree(), if is_version { tree } else { &game }, "{new}");
+        player.get_exactly(&studio, 1);
     }
-}
-
-#[test]
-fn a_folder_of_0_5_is_not_given_up_to_another_game_for_its_layout_and_a_few_bytes() {
-    let engine = Tree::of(&[("engine", 90_000)]);
-    let [game, other] = [1, 2].map(|seed| engine.clone().file("main.pak", noise(seed, MIB)));
-    for (old, new, patches, branch, is_version) in [
-        ("kestrel-1.0", "hawk-1.0", 0, "", false),
-        ("sku-10442", "sku-20917", 1, "", false),
-        ("sku-10442", "sku-20917", 1, "sku-20917-live", false),
-        ("kestrel-1.0", "kestrel-1.1", 1, "", true),
-        ("kestrel-1.0", "kestrel-1.1", 0, "kestrel-live", true),
-        ("kestrel-10442", "kestrel-10467", 1, "kestrel-live", true),
-    ] {
-        let studio = Studio::with_names(&[(old, &game), (new, &other)], patches, None);
-        let mut player = Player::with(&studio, 0);
-        player.disk.set_record(&old_record(&studio, 0, |head| head.1 = None)).unwrap();
-        player.request.branch = branch.parse().ok();
-        let outcome = player.try_get(&studio, 1);
-        assert_eq!(&player.tree(), if is_version { &other } else { &game }, "{new}: {outcome:?}");
-    }
-}
-
-/// A known issue. The folder's own branch would give just the same inputs.
-#[test]
-#[should_panic(expected = "the game was replaced")]
-fn a_folder_of_0_5_with_no_name_refuses_the_branch_of_another_game_of_its_engine() {
-    let engine = Tree::of(&[("engine", 90_000)]);
-    let [game, other] = [1, 2].map(|seed| engine.clone().file("main.pak", noise(seed, MIB)));
-    let studio = Studio::with_names(&[("kestrel-1.0", &game), ("hawk-1.0", &other)], 0, None);
-    let mut player = Player::with(&studio, 0);
-    player.disk.set_record(&old_record(&studio, 0, |head| head.1 = None)).unwrap();
-    player.request.branch = "hawk-live".parse().ok();
-    assert!(player.try_get(&studio, 1).is_err(), "the game was replaced");
 }
 
 #[test]

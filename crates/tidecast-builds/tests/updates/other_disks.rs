@@ -161,21 +161,25 @@ fn a_save_that_is_opened_as_it_moves_waits_under_the_journal_until_it_can_be_cop
     assert_eq!(player.tree(), studio.trees[1].clone().file("slot.yours-1", "level 57"));
 }
 
-/// The records of both are beside the folder. The wanted index lists so many `earlier` builds.
+/// It has no record, and those of both are near it. The wanted index lists so many `earlier` builds.
 fn update_a_moved_game_with_an_add_on(earlier: usize) {
     let _turn = take_turn();
     let (old, maps) = (Tree::of(&[("main.pak", 3 * MIB)]), Tree::of(&[("maps.pak", 2 * MIB)]));
     let new = old.clone().edit("main.pak", |bytes| bytes[0] ^= 1);
-    let game = Studio::with_names(&[("kestrel-1.0", &old), ("kestrel-1.1", &new)], earlier, None);
-    let add_on = Studio::with_names(&[("maps-1.0", &maps)], 0, None);
+    let game = Studio::publish(&[&old, &new], earlier);
+    let add_on = Studio::with_products(&[("maps-1.0", "maps", &maps)], 0);
     let home = TempDir::new().unwrap();
     for (folder, studio) in [("add-on", &add_on), ("old", &game)] {
         Player::on(Folder::lock(&home.path().join(folder)).unwrap()).get_exactly(studio, 0);
     }
     let with_maps = |tree: Tree| tree.file("maps.pak", maps.bytes("maps.pak"));
     with_maps(old).write_to(&mut player(&home).disk);
-    player(&home).try_get(&game, 1).expect("the update was refused");
-    assert_eq!(player(&home).tree(), with_maps(new));
+    let mut player = player(&home);
+    // Nothing names a build that the index does not list, so its files are kept too.
+    let kept = if earlier == 0 { "main.pak.yours-1" } else { "nothing" };
+    player.request.replace = earlier == 0;
+    player.get(&game, 1);
+    assert_eq!(player.tree().without(kept), with_maps(new));
 }
 
 #[test]
@@ -183,9 +187,7 @@ fn a_copy_of_a_game_is_not_taken_for_the_add_on_in_it() {
     update_a_moved_game_with_an_add_on(1);
 }
 
-/// A known issue.
 #[test]
-#[should_panic(expected = "the update was refused: AnotherGame")]
 fn an_old_game_that_has_moved_is_not_taken_for_the_add_on_in_it() {
     update_a_moved_game_with_an_add_on(0);
 }

@@ -16,6 +16,7 @@ use crate::studio::Studio;
 use crate::tree::Tree;
 
 pub const JOURNAL: &str = ".tidecast/journal";
+pub const RECORD: &str = ".tidecast/installed";
 
 #[derive(Clone, Default)]
 pub struct Player<D = MemoryDisk> {
@@ -65,8 +66,12 @@ impl<D: Disk> Player<D> {
     }
 
     pub fn preload(&mut self, studio: &Studio, number: usize) {
-        let preview = studio.indexes[number].preview();
-        self.run(studio, &mut |_| {}, |disk, line| preload(disk, line, &preview)).unwrap();
+        self.try_preload(studio, number).unwrap();
+    }
+
+    pub fn try_preload(&mut self, studio: &Studio, number: usize) -> Result<(), Error> {
+        let (preview, request) = (studio.indexes[number].preview(), self.request.clone());
+        self.run(studio, &mut |_| {}, |disk, line| preload(disk, line, &preview, request))
     }
 
     fn run<T>(
@@ -223,7 +228,7 @@ impl<D: Disk> Disk for Shared<'_, '_, D> {
         self.0.borrow_mut().disk.set_label(label);
     }
 
-    fn traces(&mut self) -> Traces {
+    fn traces(&mut self) -> Result<Traces, Error> {
         self.0.borrow_mut().disk.traces()
     }
 
@@ -283,6 +288,10 @@ impl<D: Disk> Source for Line<'_, '_, D> {
     fn look_up(&mut self, name: &Name) -> Result<Index, Error> {
         let answer = self.studio.answers.get(name).copied().unwrap_or(Err(Refusal::NotReleased));
         Ok(self.studio.indexes[answer.map_err(tidecast_console::Error::Refused)?].clone())
+    }
+
+    fn is_version_of(&mut self, installed: &Part) -> Result<Option<bool>, Error> {
+        Ok(self.studio.versions.get(installed.owner.as_str()).copied())
     }
 
     fn report(&mut self, _: Stage, done: u64, total: u64) -> Result<(), Error> {

@@ -260,7 +260,7 @@ fn a_user_who_is_not_root_updates_read_only_files_in_a_read_only_place() {
         player(&home).get(&studio, 0);
         let costs = player(&home).get(&studio, 1);
         assert_eq!((costs.downloaded(), costs.fetched), (studio.patch_bytes(0, 1), 0));
-        assert_eq!(player(&home).tree().without(".tidecast"), studio.trees[1]);
+        assert_eq!(player(&home).tree(), studio.trees[1]);
         assert!(game.join(".tidecast/installed").is_file());
     });
 }
@@ -354,25 +354,6 @@ fn a_publisher_is_told_what_no_console_would_take() {
     assert!(refusal(&pipe).0.contains("not a file"));
 }
 
-#[test]
-fn a_folder_that_has_moved_without_its_record_is_rolled_back_exactly() {
-    let _turn = take_turn();
-    let old = Tree::of(&[("main.pak", 3 * MIB)]).file("game", "1");
-    let mut studio = Studio::publish(&[&old, &old.clone().file("game", "2").file("added", "2")], 1);
-    with_private_mounts(|| {
-        let disk = Image::mount("mkfs.ext4 -q", 64);
-        // Far away only its label tells, and nearby the old record does, even of a withdrawn build.
-        for moved in [made(&disk.root.join("far")).join("game"), disk.root.join("renamed")] {
-            player(&disk.root).get_exactly(&studio, 1);
-            fs::rename(disk.root.join("game"), &moved).unwrap();
-            if moved.ends_with("renamed") {
-                studio.withdraw(1);
-            }
-            Player::on(Folder::open(&moved).unwrap()).get_exactly(&studio, 0);
-        }
-    });
-}
-
 /// A disk that can't rename without replacing gives a file its name in two steps.
 #[test]
 fn a_save_is_not_written_over_through_a_staged_name_that_a_kill_has_left_it() {
@@ -415,46 +396,8 @@ fn a_folder_that_is_swapped_at_any_step_is_not_called_updated_and_both_can_be_up
         assert!(outcome.is_err(), "step {step}");
         assert_eq!(player(&home).tree(), studio.trees[0], "step {step}");
         player(&home).get_exactly(&studio, 1);
-        // Far from its record, it can't tell the old build's files from the player's, and keeps them.
-        player(&aside).get(&studio, 1);
-        let found = player(&aside).tree().0;
-        assert!(studio.trees[1].0.iter().all(|(path, it)| found.get(path) == Some(it)), "{step}");
+        player(&aside).get_exactly(&studio, 1);
     }
-}
-
-#[test]
-fn a_game_that_is_moved_to_the_path_of_a_deleted_one_is_not_taken_for_that() {
-    let _turn = take_turn();
-    let [deleted, moved] =
-        [1, 2].map(|seed| Tree::of(&[("engine", MIB)]).file("main.pak", noise(seed, 3 * MIB)));
-    let studio = Studio::with_names(&[("kestrel-1.0", &deleted), ("falcon-1.0", &moved)], 0, None);
-    with_private_mounts(|| {
-        let disk = Image::mount("mkfs.ext4 -q", 64);
-        let (other, game) = (made(&disk.root.join("other")), disk.root.join("game"));
-        player(&disk.root).get_exactly(&studio, 0);
-        player(&other).get_exactly(&studio, 1);
-        fs::remove_dir_all(&game).unwrap();
-        fs::rename(other.join("game"), game).unwrap();
-        assert!(player(&disk.root).get_exactly(&studio, 1).touched.is_empty());
-    });
-}
-
-#[test]
-fn an_add_on_that_is_copied_in_with_its_label_does_not_pass_for_the_game() {
-    let _turn = take_turn();
-    let (old, maps) = (Tree::of(&[("main.pak", 3 * MIB)]), Tree::of(&[("maps.pak", 2 * MIB)]));
-    let new = old.clone().edit("main.pak", |bytes| bytes[0] ^= 1);
-    let studio =
-        Studio::with_names(&[("maps-1.0", &maps), ("game-1.0", &old), ("game-1.1", &new)], 1, None);
-    with_private_mounts(|| {
-        let disk = Image::mount("mkfs.ext4 -q", 64);
-        let add_on = made(&disk.root.join("add-on"));
-        player(&add_on).get_exactly(&studio, 0);
-        player(&disk.root).get_exactly(&studio, 1);
-        system(&format!("cp -a {}/game/. {}/game", add_on.display(), disk.root.display()));
-        player(&disk.root).get(&studio, 2);
-        assert_eq!(player(&disk.root).tree(), new.clone().file("maps.pak", maps.bytes("maps.pak")));
-    });
 }
 
 #[test]

@@ -5,6 +5,7 @@ use tidecast_builds::internals::{Change, Disk};
 
 use crate::memory_disk::MemoryDisk;
 use crate::player::Player;
+use crate::products::{refusal, vouch};
 use crate::studio::Studio;
 use crate::tree::{MIB, Node, Tree, noise};
 
@@ -117,6 +118,8 @@ fn so_is_one_in_a_folder_that_has_no_record() {
     for patches in [0, 1] {
         let (studio, mut player) = (Studio::publish(&[&old, &new], patches), <Player>::default());
         Tree::default().file("save", "level 9").file("same", "same").write_to(&mut player.disk);
+        refusal(&mut player, &studio, 1);
+        vouch(&mut player, "game");
         player.get(&studio, 1);
         assert_eq!(player.tree(), new.clone().file("save.yours-1", "level 9"));
     }

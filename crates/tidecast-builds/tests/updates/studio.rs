@@ -20,6 +20,8 @@ pub struct Studio {
     pub trees: Vec<Tree>,
     /// The number of the index that a look-up gives. Other names are not released.
     pub answers: HashMap<Name, Result<usize, Refusal>>,
+    /// The builds of which the fleet knows whether they are versions of any that is asked for.
+    pub versions: HashMap<&'static str, bool>,
 }
 
 impl Studio {
@@ -31,35 +33,44 @@ impl Studio {
     /// The same, but the build with this number is encrypted.
     pub fn with_preload(trees: &[&Tree], depth: usize, preload: Option<usize>) -> Self {
         let names = Vec::from_iter((0..trees.len()).map(|number| format!("v{number}")));
-        let named = names.iter().map(String::as_str).zip(trees.iter().copied());
-        Self::with_names(&Vec::from_iter(named), depth, preload)
+        let named = names.iter().zip(trees).map(|(name, tree)| (&**name, "game", *tree));
+        Self::new(&Vec::from_iter(named), depth, preload)
     }
 
-    /// As if `publish` had guessed the bases.
-    pub fn with_names(trees: &[(&str, &Tree)], depth: usize, preload: Option<usize>) -> Self {
-        Self::new(trees, depth, preload, false)
+    /// Each has a name and a product. They are patched from each other and declared kin, whatever their products.
+    pub fn with_products(trees: &[(&str, &str, &Tree)], depth: usize) -> Self {
+        Self::new(trees, depth, None)
     }
 
-    /// As if each was published `--from` so many earlier ones.
+    /// As version 0.6 published them when it guessed their bases.
+    pub fn of_0_6(trees: &[(&str, &Tree)], depth: usize) -> Self {
+        let mut studio = Self::declaring(trees, depth);
+        studio.indexes.iter_mut().for_each(|index| index.kin = None);
+        studio
+    }
+
+    /// As 0.6 published them `--from` so many earlier ones.
     pub fn declaring(trees: &[(&str, &Tree)], depth: usize) -> Self {
-        Self::new(trees, depth, None, true)
+        let trees = Vec::from_iter(trees.iter().map(|(name, tree)| (*name, "none", *tree)));
+        let mut studio = Self::with_products(&trees, depth);
+        studio.indexes.iter_mut().for_each(|index| index.product = None);
+        studio
     }
 
-    fn new(trees: &[(&str, &Tree)], depth: usize, preload: Option<usize>, declares: bool) -> Self {
+    fn new(trees: &[(&str, &str, &Tree)], depth: usize, preload: Option<usize>) -> Self {
         let (mut studio, spool) = (Self::default(), TempDir::new().unwrap());
         let name = |number: usize| trees[number].0.parse::<Name>().unwrap();
         let mut builds = Vec::new();
-        for (number, (_, tree)) in trees.iter().enumerate() {
+        for (number, (_, product, tree)) in trees.iter().enumerate() {
             let path = spool.path().join(number.to_string());
             tree.write_to(&mut Folder::lock(&path).unwrap());
             builds.push(Build::scan(&path, OutwardLinks::Refuse, QUIET).unwrap());
             let make = if preload == Some(number) { Release::encrypted } else { Release::new };
-            let mut release = make(&name(number), &builds[number], spool.path(), QUIET).unwrap();
+            let (own, product) = (name(number), product.parse().unwrap());
+            let mut release = make((&own, &product), &builds[number], spool.path(), QUIET).unwrap();
             for earlier in (0..number).rev().take(depth) {
                 let index = &studio.indexes[earlier];
-                if declares {
-                    release.declare_version_of(index.build, Some(index));
-                }
+                release.declare_version_of(index.build, Some(index));
                 release.follow(index);
                 release.patch_from(&builds[earlier]).unwrap();
                 if earlier + 1 == number {

@@ -6,6 +6,8 @@ use std::fmt;
 use rand::prelude::*;
 use tidecast_builds::internals::{Change, Disk, Stat};
 
+use crate::player::RECORD;
+
 pub const MIB: usize = 1 << 20;
 
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -107,9 +109,15 @@ impl Tree {
         }
     }
 
+    /// It leaves out the record, and the work folder if that has nothing else.
     pub fn read_from(disk: &mut dyn Disk) -> Self {
         let (mut tree, mut paths) = (Self::default(), disk.list("").unwrap());
+        let has_only_record = disk.list(".tidecast").unwrap() == ["installed"];
+        paths.retain(|path| path != ".tidecast" || !has_only_record);
         while let Some(path) = paths.pop() {
+            if path == RECORD {
+                continue;
+            }
             let node = match disk.stat(&path).unwrap().unwrap() {
                 Stat::Folder(mode) => {
                     paths.extend(disk.list(&path).unwrap().iter().map(|it| format!("{path}/{it}")));

@@ -52,6 +52,9 @@ pub unsafe extern "C" fn tidecast_download_new(
             (download, install) =
                 (download.expect_hash(hash), install.expect_build(BuildId(hash.0)));
         }
+        if let Some(product) = options.product()? {
+            install = install.expect_product(product);
+        }
         if options.replace != 0 {
             install = install.replacing();
         }

@@ -163,7 +163,8 @@ impl From<Error> for Failure {
                 Status::BadBuild
             }
             Error::InTheWay(_) => Status::InTheWay,
-            Error::AnotherGame(_) => Status::AnotherGame,
+            Error::AnotherGame(_) | Error::UnknownGame { .. } => Status::AnotherGame,
+            Error::UnexpectedProduct { .. } => Status::UnexpectedProduct,
             Error::NeedsBuild { .. } => Status::NeedsBuild,
             Error::InUse { .. } | Error::Busy => Status::InUse,
             Error::DiskFull { .. } => Status::DiskFull,

@@ -102,6 +102,7 @@ impl StandIn {
             max_channels: Some(u8::MAX),
             only_looks: None,
             wants_proof: None,
+            installed: None,
         }));
         let mut rng = SmallRng::seed_from_u64(seed);
         // Lines are sold evenly on a logarithmic scale, and a slow one stays longer. So among

@@ -17,6 +17,7 @@ use tidecast_wire::catalogue::{Branch, Move};
 use tidecast_wire::ids::{EdgeId, Name, ObjectId};
 use tidecast_wire::layout::Layout;
 use tidecast_wire::network_map::NetworkMap;
+use tidecast_wire::product::Product;
 use tidecast_wire::token::{Fingerprint, TokenKey, TokenKeys};
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::Mutex;
@@ -27,8 +28,8 @@ use super::link::{
 };
 use super::maintenance::Locks;
 use super::protocol::{
-    Branches, Detail, Done, Failure, Head, Network, Passed, Prepared, Recognised, Report, Request,
-    TimeOfDay, Titles, TrustedKeys,
+    Branches, Detail, Done, Failure, Given, Head, Network, Passed, Prepared, Recognised, Report,
+    Request, TimeOfDay, Titles, TrustedKeys,
 };
 use super::roster::Roster;
 use super::{
@@ -367,6 +368,7 @@ impl Client {
                     release_at: title.release_at,
                     withdrawn: title.withdrawn,
                     channels: title.channels,
+                    product: title.product,
                     ..counted.clone()
                 },
                 None => title,
@@ -404,6 +406,12 @@ impl Client {
     /// Moves a branch, in place of any move that was still to come. With `None`, removes it.
     pub fn set_branch(&self, name: Name, to: Option<Move>) -> Result<(), Error> {
         self.change(Request::SetBranch { stamp: self.stamp()?, name, to })
+    }
+
+    /// Gives a product to builds whose indexes state none, and returns them. A branch stands for its builds.
+    pub fn give_product(&self, names: Vec<Name>, product: Product) -> Result<Vec<Name>, Error> {
+        let request = Request::GiveProduct { stamp: self.stamp()?, names, product };
+        self.ask(request).map(|Given { builds }| builds)
     }
 
     /// A short-lived token for all that this folder may publish, released or not. To renew one, ask

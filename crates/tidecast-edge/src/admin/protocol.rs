@@ -19,6 +19,7 @@ use tidecast_wire::catalogue::{Branch, Move};
 use tidecast_wire::ids::{BlockIndex, ConsoleId, EdgeId, Name, ObjectId};
 use tidecast_wire::layout::Layout;
 use tidecast_wire::network_map::NetworkMap;
+use tidecast_wire::product::Product;
 use tidecast_wire::token::{Fingerprint, TokenKey, TokenKeys};
 
 use super::finished::Finished;
@@ -93,6 +94,8 @@ pub(super) enum Request {
     },
     /// [`Done`]. With no move, the branch is removed.
     SetBranch { stamp: Stamp, name: Name, to: Option<Move> },
+    /// [`Given`]. A branch stands for its builds.
+    GiveProduct { stamp: Stamp, names: Vec<Name>, product: Product },
     /// [`Passed`]. Passes with the same `serial` have the same identity.
     Pass { serial: u32 },
     /// [`Prepared`].
@@ -214,6 +217,7 @@ impl Request {
             Self::Titles { .. }
                 | Self::Branches { .. }
                 | Self::SetBranch { .. }
+                | Self::GiveProduct { .. }
                 | Self::Pass { .. }
                 | Self::Network { .. }
                 | Self::TokenKeys { .. }
@@ -475,6 +479,11 @@ pub(super) struct Lockout {
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) struct Revocations {
     pub consoles: Vec<ConsoleId>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) struct Given {
+    pub builds: Vec<Name>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

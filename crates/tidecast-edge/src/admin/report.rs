@@ -87,6 +87,9 @@ pub struct TitleStatus {
     /// Its place in the order of publishing. Only a list of committed titles has this.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub number: Option<u32>,
+    /// What it is a version of, if it is a build that has a product. Only a list of titles has this.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub product: Option<tidecast_wire::product::Product>,
     /// Its object's BLAKE3 hash, in hex.
     pub object: String,
     /// The object's length.
@@ -280,6 +283,7 @@ impl TitleStatus {
         Self {
             name,
             number: None,
+            product: None,
             object: title.layout.object().to_string(),
             bytes: title.layout.length(),
             channels: title.plan.groups(),

@@ -337,7 +337,7 @@ impl Chain {
     }
 }
 
-fn object_of(bytes: &[u8]) -> ObjectId {
+pub(super) fn object_of(bytes: &[u8]) -> ObjectId {
     ObjectId(blake3::hash(bytes).into())
 }
 

@@ -7,6 +7,7 @@ use tidecast_trust::Peer;
 use tidecast_wire::catalogue::{Branch, Title};
 use tidecast_wire::ids::{ConsoleId, EdgeId, Name};
 use tidecast_wire::network_map::NetworkMap;
+use tidecast_wire::product::Product;
 use tidecast_wire::token::{Fingerprint, TokenKey, TokenKeys};
 
 use super::roster::Edge;
@@ -54,6 +55,8 @@ pub enum Edit {
         /// The new release times of titles, which the leader fills in.
         releases: Vec<(Name, u64)>,
     },
+    /// Says what builds are versions of, if their indexes don't.
+    GiveProduct(Vec<Name>, Product),
 }
 
 impl Edit {
@@ -93,6 +96,7 @@ impl Edit {
             | Self::Unrevoke(_)
             | Self::SeedNetwork(_)
             | Self::AddTokenKeys(_)
+            | Self::GiveProduct(..)
             | Self::SeedTokenKeys(_) => None,
             // Edges are told apart by the committed state.
             Self::AddEdge(_) | Self::MoveEdge(_) | Self::RemoveEdge(_) => None,

@@ -17,6 +17,7 @@ use super::edit::Edit;
 pub enum Subject {
     Title(Name),
     Branch(Name),
+    Product(Name),
     Console(ConsoleId),
     TokenKey(Fingerprint),
     Network,
@@ -28,6 +29,7 @@ impl fmt::Display for Subject {
         match self {
             Self::Title(name) => write!(f, "the title {name}"),
             Self::Branch(name) => write!(f, "the branch {name}"),
+            Self::Product(build) => write!(f, "the product of {build}"),
             Self::Console(id) => write!(f, "the console {id}"),
             Self::TokenKey(key) => write!(f, "the token key {key}"),
             Self::Network => f.write_str("the network map"),
@@ -50,6 +52,7 @@ pub fn subjects(edit: &Edit) -> Vec<Subject> {
             let titles = releases.iter().map(|(title, _)| Subject::Title(title.clone()));
             std::iter::once(Subject::Branch(name.clone())).chain(titles).collect()
         }
+        Edit::GiveProduct(builds, _) => builds.iter().cloned().map(Subject::Product).collect(),
         Edit::SetNetwork(_) => vec![Subject::Network],
         Edit::AddEdge(edge) => vec![Subject::Edge(edge.peer.id)],
         Edit::SeedNetwork(_)

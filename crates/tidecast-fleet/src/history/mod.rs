@@ -17,6 +17,7 @@ mod lost_moves;
 pub mod memory;
 mod order;
 mod orphans;
+mod products;
 mod releases;
 mod repeats;
 mod returns;

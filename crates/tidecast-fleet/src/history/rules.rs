@@ -36,6 +36,7 @@ impl State {
             other => other,
         };
         self.check(&edit, served)?;
+        self.check_products(&edit, intent)?;
         // A move contends for a build's index alone, since other publishes add parts to that build.
         let is_moved_part = |it: &Subject| matches!((&edit, it), (Edit::SetBranch { .. }, Subject::Title(name)) if name.is_part());
         let is_contested =
@@ -61,6 +62,7 @@ impl State {
         let (before, after) = (&self.catalogue, &trial.catalogue);
         (&before.titles, &before.branches, &before.network, &before.token_keys)
             != (&after.titles, &after.branches, &after.network, &after.token_keys)
+            || matches!(subject, Subject::Product(it) if before.product_of(it) != after.product_of(it))
             || self.members != trial.members
     }
 

@@ -90,6 +90,7 @@ impl State {
         if let Some(seen) = appendix.seen {
             self.note_seen(place.slot, seen);
         }
+        self.note_indexes(&appendix.indexes);
         for edit in appendix.repeats.as_ref().map(|it| it.edits(self)).iter().flatten() {
             self.guard.note(edit, place.slot, Some(&self.catalogue));
         }
@@ -196,6 +197,7 @@ impl State {
                 self.put_off(name, *at)
             }
             Edit::SetBranch { name, branch, now, releases } => {
+                self.catalogue().remember_builds(name, *now);
                 if let Some(old) = self.catalogue().branches.get_mut(name) {
                     old.move_no_sooner_than(branch.as_ref(), *now);
                 }
@@ -218,11 +220,12 @@ impl State {
             }
             Edit::Withdraw(name) => self.edit_title(name, |title| title.withdrawn = true),
             Edit::Reschedule(name, at) => self.edit_title(name, |it| it.release_at = Some(*at)),
-            Edit::SetBranch { name, branch, releases, .. } => {
-                match branch {
-                    Some(branch) => self.catalogue().branches.insert(name.clone(), branch.clone()),
-                    None => self.catalogue().branches.remove(name),
-                };
+            Edit::GiveProduct(builds, product) => {
+                let products = &mut self.catalogue().products;
+                builds.iter().for_each(|build| products.give(build.clone(), product.clone()));
+            }
+            Edit::SetBranch { name, branch, now, releases } => {
+                self.catalogue().set_branch(name, branch.clone(), *now);
                 for (title, at) in releases {
                     self.edit_title(title, |it| it.release_at = Some(*at));
                 }

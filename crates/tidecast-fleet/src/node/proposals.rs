@@ -113,7 +113,9 @@ impl Node {
                 let seen = if host.breaks(Rule::GuardEdits) { Some(state.head) } else { seen };
                 let seen = seen.map_or(0, |seen| seen.slot);
                 let embargo = request.edit.embargo();
-                let indexes = std::mem::take(&mut request.intent.indexes);
+                let indexes = request.intent.indexes.clone();
+                // A move later in the same entry must know their products.
+                state.note_indexes(&indexes);
                 let rest = request.intent.rest.take();
                 // What was in force once must not be lost for want of room.
                 let is_orphan = request.is_orphan || request.is_lost_publish;

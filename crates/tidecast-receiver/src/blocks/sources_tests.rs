@@ -104,6 +104,7 @@ fn download(kinds: &[Kind], slowdown: u32) -> Outcome {
         fastest_line_bps: 2 * LINE_BPS,
         edges: Vec::new(),
         now: Default::default(),
+        lineage: None,
         channel_status: ChannelStatus { has_relays: true, ..ChannelStatus::default() },
     };
     download.hear_edge(now, Message::Own(Notice::Offer(offer.into()))).unwrap();

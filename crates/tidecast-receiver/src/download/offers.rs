@@ -10,6 +10,7 @@ use tidecast_wire::time::Time;
 
 use super::DownloadState;
 use crate::edge_fault::{EdgeFault, check_offer};
+use crate::event::Event;
 use crate::outbox::{Command, Output};
 
 impl DownloadState {
@@ -17,6 +18,9 @@ impl DownloadState {
         check_offer(&offer)?;
         match &mut self.transfer {
             None if self.offer.is_none() => {
+                if let Some(lineage) = offer.lineage.clone() {
+                    self.outbox.event(Event::Lineage(lineage));
+                }
                 self.outbox.push(Output::Opened(offer.layout));
                 self.opened = Some(offer.layout);
                 self.offer = Some((now, offer));

@@ -30,6 +30,7 @@ impl DownloadState {
             max_channels: Some(MAX_CHANNELS as u8),
             only_looks: self.wanted.is_none.then_some(true),
             wants_proof: grace.is_under_way.and(Some(true)),
+            installed: self.installed.clone(),
         }
     }
 

@@ -29,6 +29,7 @@ fn offer() -> Offer {
         fastest_line_bps: 1_000_000,
         edges: Vec::new(),
         now: Default::default(),
+        lineage: None,
         channel_status: ChannelStatus { open_layers: vec![1], ..ChannelStatus::default() },
     }
 }

@@ -13,6 +13,7 @@ use tidecast_wire::message::{Notice, ToConsole};
 use tidecast_wire::network_map::Relay;
 use tidecast_wire::pacer::Pacer;
 use tidecast_wire::pass::{Bearer, Pass};
+use tidecast_wire::product::Lineage;
 use tidecast_wire::refusal::Refusal;
 use tidecast_wire::relay::RelayKey;
 use tidecast_wire::time::TimeOfDay;
@@ -42,6 +43,8 @@ pub(super) struct Identity {
     pub only_looks: bool,
     /// Whether it has asked for the proof of its grace with the offer.
     pub wants_proof: bool,
+    /// The part by which its hello named the build that it has.
+    installed: Option<Box<Name>>,
     voucher: Voucher,
     expires: u64,
     /// The seconds of its key's grace, which count only once its download has begun.
@@ -116,6 +119,7 @@ impl Identity {
             max_channels,
             only_looks: false,
             wants_proof: false,
+            installed: None,
             voucher,
             expires,
             grace,
@@ -146,6 +150,7 @@ impl Identity {
             max_channels: DEFAULT_MAX_CHANNELS,
             only_looks: false,
             wants_proof: false,
+            installed: None,
             voucher,
             expires: lapses,
             grace: 0,
@@ -168,6 +173,16 @@ impl Identity {
     pub fn following(self, max_channels: Option<u8>, [only_looks, wants_proof]: [bool; 2]) -> Self {
         let max_channels = max_channels.unwrap_or(self.max_channels);
         Self { max_channels, only_looks, wants_proof, ..self }
+    }
+
+    pub fn having(self, installed: Option<Name>) -> Self {
+        Self { installed: installed.map(Box::new), ..self }
+    }
+
+    /// What its offer is to say of its title, if that is a build.
+    pub fn lineage(&self, catalogue: &Catalogue, time: TimeOfDay) -> Option<Lineage> {
+        let asked = self.branch.as_deref().unwrap_or(&self.name);
+        catalogue.lineage(&self.name, asked, self.installed.as_deref(), time.earliest)
     }
 
     /// Takes the title that its branch names now, if it asked for one. A session keeps its title.

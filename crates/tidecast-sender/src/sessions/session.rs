@@ -14,6 +14,7 @@ use tidecast_wire::crowding::LinkAdvice;
 use tidecast_wire::message::{Notice, Offer, PROMPT_REPORTS, TOO_LONG, ToConsole};
 use tidecast_wire::pacer::Pacer;
 use tidecast_wire::processor::prefetch;
+use tidecast_wire::product::Lineage;
 use tidecast_wire::refusal::Refusal;
 use tidecast_wire::time::{Time, TimeOfDay};
 use twox_hash::XxHash3_64;
@@ -94,6 +95,7 @@ impl Session {
     pub fn new(
         (identity, place, address): (Identity, Arc<Place>, IpAddr),
         (keyring, key_lead): (Arc<Keyring>, Duration),
+        lineage: Option<Lineage>,
         context: Context<'_>,
         tell: Tell<'_>,
     ) -> Self {
@@ -156,6 +158,7 @@ impl Session {
             edges: edges(moment, address),
             now: channel_status.at,
             channel_status,
+            lineage,
         }))));
         session
     }

@@ -229,6 +229,7 @@ impl SessionTable {
                     max_channels,
                     only_looks,
                     wants_proof,
+                    installed,
                 }),
             ) => {
                 self.fleet_view = self.shared.fleet_view();
@@ -243,6 +244,7 @@ impl SessionTable {
                             [only_looks, wants_proof].map(|it| it == Some(true)),
                         )
                     })
+                    .map(|who| who.having(installed))
                     .inspect(|who| who.confirm(&token, session_id, connections))
                     .and_then(|who| self.admit(moment, (session_id, who), blocks, connections))
             }
@@ -488,9 +490,11 @@ impl SessionTable {
         title: &Arc<Title>,
         connections: &mut dyn Connections,
     ) {
+        let lineage = identity.lineage(moment.catalogue, connections.time_of_day());
         let session = Session::new(
             (identity, place, address_of(session_id, connections)),
             (self.keyring(title).clone(), lead_of(session_id)),
+            lineage,
             Context {
                 moment,
                 shared: &self.shared,

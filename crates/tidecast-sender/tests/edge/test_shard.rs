@@ -227,6 +227,7 @@ impl TestShard {
                 max_channels: self.transcript.max_channels,
                 only_looks: None,
                 wants_proof: None,
+                installed: None,
             },
         )[0]
     }

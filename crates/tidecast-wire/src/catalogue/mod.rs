@@ -6,6 +6,7 @@ pub mod groups;
 mod layers;
 mod parts;
 mod plan;
+mod products;
 mod reserved;
 mod stored;
 
@@ -21,6 +22,7 @@ pub use self::branch::{Branch, Move};
 pub use self::channels::SWEEP_BPS;
 pub use self::parts::HELD;
 pub use self::plan::{MAX_CHANNELS, MAX_LAYERS, Plan, PlanError};
+pub use self::products::Products;
 pub use crate::ids::LayerIndex;
 use crate::ids::{ConsoleId, EdgeId, Name};
 use crate::layout::Layout;
@@ -57,6 +59,9 @@ pub struct Catalogue {
     /// No title has the name of one.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub branches: BTreeMap<Name, Branch>,
+    /// What each build is a version of.
+    #[serde(skip)]
+    pub products: Products,
     /// The last few epochs, oldest first.
     pub epochs: Vec<Epoch>,
     /// The last epoch whose secret an edge may have that has since been removed or revoked, or else 0.

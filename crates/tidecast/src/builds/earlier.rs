@@ -1,22 +1,24 @@
 //! Finds the builds to make patches from, and gets their files.
 
 use std::cmp::Reverse;
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::fmt;
 use std::path::{Path, PathBuf};
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::thread;
 use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow, ensure};
-use tidecast_builds::{Build, BuildId, Error, Index, Install, OutwardLinks, Part, Patch, Report};
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use tidecast_builds::{
+    Build, BuildId, Error, Index, Install, OutwardLinks, Part, Patch, Product, Report,
+};
 use tidecast_console::{Event, Name, Options, Refusal};
 use tidecast_edge::admin::{self, Client, TitleStatus};
 use tidecast_fabric::FabricSockets;
 use tidecast_trust::FleetDir;
 use tidecast_wire::catalogue::Branch;
 
-use super::FolderOptions;
+use super::{FolderOptions, product};
 use crate::note;
 use crate::studios::Studios;
 use crate::titles::seconds;
@@ -35,6 +37,8 @@ pub struct Shelf<'a> {
     /// With the changes that wait for the archive, in order of name.
     committed: Vec<TitleStatus>,
     studios: Studios,
+    /// That of the build which is being published.
+    pub product: Product,
     /// In Unix seconds.
     now: u64,
     /// Each earlier build is installed here in turn, so all but the first come as patches.
@@ -66,10 +70,29 @@ pub struct Known {
 }
 
 impl<'a> Shelf<'a> {
-    pub fn new(fleet: FleetDir, client: &'a Client, spool: &Path) -> Result<Self> {
+    pub fn new(
+        fleet: FleetDir,
+        client: &'a Client,
+        (name, stated): (&Name, &Product),
+        spool: &Path,
+    ) -> Result<Self> {
         let (titles, committed) = (client.list()?, client.committed_titles(None)?);
         let (studios, now) = (Studios::known_to(&fleet)?, seconds(client.time_of_day()?.earliest));
-        Ok(Self { fleet, client, titles, committed, studios, now, folder: spool.join("earlier") })
+        let (product, folder) = (stated.clone(), spool.join("earlier"));
+        let mut shelf = Self { fleet, client, titles, committed, studios, product, now, folder };
+        if shelf.committed.iter().all(|title| title.product.is_none()) {
+            shelf.read_products();
+        }
+        shelf.product = product::qualify(stated, name, &shelf.fleet, &shelf.committed)?;
+        Ok(shelf)
+    }
+
+    /// An edge of 0.6 lists no products, so during an upgrade they come from the indexes.
+    fn read_products(&mut self) {
+        let stated =
+            |title: &TitleStatus| Some((title.name.clone(), self.index(title).ok()??.product?));
+        let mut products = HashMap::<_, _>::from_iter(self.builds().filter_map(stated));
+        self.committed.iter_mut().for_each(|title| title.product = products.remove(&title.name));
     }
 
     /// The bases for a new build, the newest first. One whose index is lost gets any that 0.5 may have picked too.
@@ -78,10 +101,11 @@ impl<'a> Shelf<'a> {
             return Ok(Vec::new());
         }
         let earlier = self
-            .series_before(name)
+            .series_before(name, choices)
             .context("can't read the earlier builds. --no-patches does without them")?;
+        let is_lost = self.committed(name).is_some();
         let mut bases = match &choices.from[..] {
-            [] => Vec::from_iter(closest(earlier, name).into_iter().map(Base::on_fleet)),
+            [] => Vec::from_iter(earlier.into_iter().map(Base::on_fleet)),
             named => {
                 let base = |from: &String| {
                     let base = self.named((name, from), &earlier, choices, report);
@@ -91,14 +115,14 @@ impl<'a> Shelf<'a> {
             }
         };
         if bases.is_empty() {
-            let stem = stem(name);
-            note!(
-                "No earlier build's name starts with {stem:?} and is known to be the same studio's, so there are \
-                 no patches. --from names a build or a branch"
-            );
+            note!("No earlier build is of the product {}, so there are no patches", self.product);
+            if self.builds().any(|title| self.product_of(&title.name).is_none()) {
+                note!(
+                    "Builds from before 0.7 have no product until `tidecast set-product` gives them one"
+                );
+            }
         }
         self.mark_current(bases.iter_mut().flat_map(|base| &mut base.known))?;
-        let is_lost = self.committed(name).is_some();
         for known in bases.iter_mut().flat_map(|base| &mut base.known) {
             // A patch back that had the bytes of an older one has left no trace.
             let had_it = self.had_patch_back(name, &known.name).unwrap_or(known.is_current);
@@ -125,7 +149,7 @@ impl<'a> Shelf<'a> {
         }
         let name = &own.full.owner;
         let is_named = |title: &TitleStatus| own.earlier.iter().any(|it| it.1.owner == title.name);
-        let likely = self.builds().filter(|it| is_named(it) || self.may_follow(name, &it.name));
+        let likely = self.builds().filter(|it| is_named(it) || self.may_be_version(name, &it.name));
         let earlier = Vec::from_iter(likely.filter_map(|title| self.known(title).ok()));
         let named = choices.from.iter();
         let named =
@@ -155,7 +179,7 @@ impl<'a> Shelf<'a> {
         let lacks_any = |build: &Name| down.iter().any(|it| it.whole() == build.as_str());
         let is_likely = |other: &Name| {
             let is_later = self.number(other) > self.number(name);
-            is_later && self.may_follow(name, other) && (lacks_any(name) || lacks_any(other))
+            is_later && self.may_be_version(name, other) && (lacks_any(name) || lacks_any(other))
         };
         let lacking = |later: Known| {
             let is_between = |it: &&Patch| {
@@ -184,11 +208,19 @@ impl<'a> Shelf<'a> {
             let title = self.builds().find(|title| title.name.as_str() == name);
             let title = title
                 .context("it is neither a folder nor a live build, nor a branch that names one")?;
-            ensure!(
-                self.studios.owner(&title.name) == self.studios.owner(new),
-                "{} and {new} don't belong to the same studio",
-                title.name
-            );
+            match self.product_of(&title.name) {
+                Some(other) => ensure!(
+                    *other == self.product,
+                    "{} is of the product {other}, and not of {}",
+                    title.name,
+                    self.product
+                ),
+                None => ensure!(
+                    self.studios.owner(&title.name) == self.studios.owner(new),
+                    "{} and {new} don't belong to the same studio",
+                    title.name
+                ),
+            }
             return self.known(title).map(Base::on_fleet);
         }
         let old = choices.scan(from.as_ref(), report)?;
@@ -223,12 +255,15 @@ impl<'a> Shelf<'a> {
         Ok(build)
     }
 
-    /// The builds that `name` may follow, the newest first.
-    fn series_before(&self, name: &Name) -> Result<Vec<Known>> {
-        let is_earlier =
-            |other: &Name| self.number(name).is_none_or(|own| self.number(other) < Some(own));
-        let alike =
-            self.builds().filter(|it| self.may_follow(name, &it.name) && is_earlier(&it.name));
+    /// The builds that `name` may follow, the newest first. A folder that is named may be one with no product.
+    fn series_before(&self, name: &Name, choices: &FolderOptions) -> Result<Vec<Known>> {
+        let names_folder = choices.from.iter().any(|from| Path::new(from).is_dir());
+        let may_follow = |other: &Name| match self.number(name) {
+            Some(own) => self.number(other) < Some(own) && stem_of_0_5(other) == stem_of_0_5(name),
+            None if names_folder => self.may_be_version(name, other),
+            None => other != name && self.is_of_product(other),
+        };
+        let alike = self.builds().filter(|title| may_follow(&title.name));
         let mut series = alike.map(|title| self.known(title)).collect::<Result<Vec<_>>>()?;
         series.sort_by_key(|known| {
             Reverse((self.number(&known.name), known.index.serial, known.name.clone()))
@@ -253,8 +288,27 @@ impl<'a> Shelf<'a> {
         (has_it || last.is_some()).then_some(has_it)
     }
 
-    fn may_follow(&self, name: &Name, other: &Name) -> bool {
-        other != name && stem(other) == stem(name) && self.studios.are_alike(name, other)
+    pub fn product_of(&self, build: &Name) -> Option<&Product> {
+        self.committed(build)?.product.as_ref()
+    }
+
+    fn is_of_product(&self, build: &Name) -> bool {
+        self.product_of(build) == Some(&self.product)
+    }
+
+    /// Whether another build is worth a look at its index.
+    fn may_be_version(&self, name: &Name, other: &Name) -> bool {
+        other != name && self.product_of(other).is_none_or(|product| *product == self.product)
+    }
+
+    /// A base's index, without the patches that it has inherited to builds that may be of another game.
+    pub fn within_product(&self, Known { name, index, .. }: &Known) -> Index {
+        let is_declared = |patch: &Patch| index.kin.iter().flatten().any(|kin| *kin == patch.to);
+        let stays = |patch: &&Patch| match self.product_of(&patch.part.owner) {
+            Some(product) => *product == self.product,
+            None => patch.part.owner == *name || is_declared(patch),
+        };
+        Index { patches: index.patches.iter().filter(stays).cloned().collect(), ..index.clone() }
     }
 
     /// What `name` is bound to, even if it is withdrawn or lost. That must then be this build.
@@ -273,7 +327,15 @@ impl<'a> Shelf<'a> {
             preview.is_some() == is_preload,
             "{name} was published before, and can't change whether it is a preload"
         );
-        let Some(index) = self.index(title)? else { return Ok(Some(Own::OnlyHash)) };
+        let index = self.index(title)?;
+        let stated = index.as_ref().and_then(|index| index.product.as_ref());
+        if let Some(other) = stated.or(self.product_of(name)).filter(|it| **it != self.product) {
+            bail!(
+                "{name} was published before as the product {other}, and not as {}",
+                self.product
+            );
+        }
+        let Some(index) = index else { return Ok(Some(Own::OnlyHash)) };
         ensure!(index.build == build.id(), "{name} is already the build {}", index.build);
         ensure!(index.full.owner == *name, "{name} is a copy of the index of {}", index.full.owner);
         Ok(Some(if title.name == *name { Own::Index(index) } else { Own::Preview(index) }))
@@ -384,25 +446,8 @@ impl fmt::Display for Base {
     }
 }
 
-/// Those of a series that have the same [`words`] as `name`, or all if none has. So `game-win64-2`
-/// follows `game-win64-1` and not `game-win32-2`, while `game-r2` still follows `game-r1`.
-fn closest(mut series: Vec<Known>, name: &Name) -> Vec<Known> {
-    let is_close = |known: &Known| words(&known.name) == words(name);
-    if series.iter().any(is_close) {
-        series.retain(is_close);
-    }
-    series
-}
-
-/// A name's words before its version, which is the first later one that starts like `1` or `v1`.
-fn words(name: &Name) -> Vec<&str> {
-    let is_version =
-        |word: &str| word.trim_start_matches('v').starts_with(|it: char| it.is_ascii_digit());
-    let mut words = name.as_str().split(['-', '_', '/', ' ']);
-    words.next().into_iter().chain(words.take_while(|word| !is_version(word))).collect()
-}
-
-/// A name up to its first digit.
-fn stem(name: &Name) -> &str {
+/// Version 0.5 picked its bases by their names up to the first digit. This only narrows the search for an index of
+/// its that is lost, which must come out with the hash that it had.
+fn stem_of_0_5(name: &Name) -> &str {
     name.as_str().split(|letter: char| letter.is_ascii_digit()).next().unwrap_or_default()
 }

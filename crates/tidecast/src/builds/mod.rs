@@ -4,6 +4,7 @@ mod earlier;
 mod folder;
 pub mod parts;
 mod patches;
+mod product;
 mod spool;
 mod summary;
 mod upload;
@@ -13,12 +14,13 @@ use std::sync::Mutex;
 use anyhow::{Context, Result, ensure};
 use clap::Args;
 use jiff::Timestamp;
-use tidecast_builds::{Index, Part, Release, Report, Task};
+use tidecast_builds::{Index, Part, Product, Release, Report, Task};
 use tidecast_edge::admin::{Client, PublishOptions, Published};
 use tidecast_fleet::HELD;
 use tidecast_wire::ids::Name;
 
 use self::earlier::{Own, Shelf};
+pub use self::product::SetProduct;
 use self::spool::Spool;
 use self::summary::{Download, Summary};
 use crate::meter::Meter;
@@ -29,8 +31,12 @@ use crate::{FleetOption, note};
 #[derive(Args)]
 #[command(next_help_heading = "For a folder")]
 pub struct FolderOptions {
+    /// What it is a version of, such as kestrel-win64. Builds replace each other in a player's folder exactly when
+    /// their products are equal. A folder needs one
+    #[arg(long, env = "TIDECAST_PRODUCT")]
+    product: Option<String>,
     /// An earlier build to make a patch from, by its name, branch or folder. Give the newest first
-    /// [default: the last three of this name but for the version, and those that players are on]
+    /// [default: the last three of the product, and those that players are on]
     #[arg(long, value_name = "BUILD")]
     from: Vec<String>,
     /// Make only the full title
@@ -82,6 +88,15 @@ impl FolderOptions {
         );
         Ok(source.folder().is_some())
     }
+
+    /// It is read only for a folder, since a single file has no product, whatever the environment says.
+    fn product(&self) -> Result<Product> {
+        let text = self.product.as_deref().filter(|text| !text.is_empty()).context(
+            "a folder needs --product NAME, or TIDECAST_PRODUCT. Give every version of a game the same one, \
+             and each other game, platform or add-on its own",
+        )?;
+        text.parse().with_context(|| format!("{text:?} is no product"))
+    }
 }
 
 impl Publisher<'_> {
@@ -97,10 +112,13 @@ impl Publisher<'_> {
                 meter.show(done, total, describe(task).into());
             }
         };
+        let stated = choices.product()?;
         let build = self.read_folder(choices, report)?;
         let parent = self.source.spool_folder()?;
         let spool = Spool::new(&parent).with_context(|| cant_write(&parent))?;
-        let shelf = Shelf::new(self.fleet.open()?, self.client, spool.path())?;
+        let shelf =
+            Shelf::new(self.fleet.open()?, self.client, (self.name, &stated), spool.path())?;
+        let named = (self.name, &shelf.product);
         let own = shelf.published(self.name, &build, choices.preload)?;
         let bases = match &own {
             Some(Own::Index(own) | Own::Preview(own)) => shelf.bases_of(own, choices, report),
@@ -117,8 +135,8 @@ impl Publisher<'_> {
                     report,
                 )?
             }
-            None if choices.preload => Release::encrypted(self.name, &build, spool.path(), report)?,
-            None => Release::new(self.name, &build, spool.path(), report)?,
+            None if choices.preload => Release::encrypted(named, &build, spool.path(), report)?,
+            None => Release::new(named, &build, spool.path(), report)?,
         };
         let (mut patches, mut rollbacks, mut considered) = (Vec::new(), Vec::new(), Vec::new());
         for base in bases {
@@ -131,7 +149,8 @@ impl Publisher<'_> {
                 }
                 old => old?,
             };
-            if !choices.from.is_empty() {
+            // A lost index declared only those that were named.
+            if own.is_none() || !choices.from.is_empty() {
                 release.declare_version_of(old.id(), known.as_ref().map(|known| &known.index));
             }
             if matches!(own, Some(Own::OnlyHash)) {
@@ -143,7 +162,7 @@ impl Publisher<'_> {
                 // Neither its name nor its bytes may get out with this build.
                 Some(known) if known.is_held => release.come_after(&known.index),
                 Some(known) => {
-                    release.follow(&known.index);
+                    release.follow(&shelf.within_product(&known));
                     // A preload may be out on one branch, and still a secret on another.
                     if known.is_current && known.index.full.key.is_none() {
                         let bytes = release.patch_back_to(&old, &known.name)?;
@@ -197,6 +216,7 @@ impl Publisher<'_> {
                     sent.extend(self.mend_later_patches(&build, (&shelf, spool.path()), report));
                 }
                 self.give_up_lost_patches(&index, &sent)?;
+                self.give_product(&index, &shelf)?;
             }
             Ok(published)
         };
@@ -204,6 +224,7 @@ impl Publisher<'_> {
         published.iter().filter(|_| self.holds(choices)).for_each(|it| self.report_hold(it));
         Ok(Summary {
             name: self.name.clone(),
+            product: shelf.product.clone(),
             build: build.id().to_string(),
             bytes: build.size(),
             files: build.files(),
@@ -212,6 +233,21 @@ impl Publisher<'_> {
             rollbacks,
             published,
         })
+    }
+
+    /// A build from before products keeps its index, so the fleet notes the product that it is published again with.
+    fn give_product(&self, index: &Index, shelf: &Shelf) -> Result<()> {
+        if index.product.is_some() || shelf.product_of(self.name).is_some() {
+            return Ok(());
+        }
+        match self.client.give_product(vec![self.name.clone()], shelf.product.clone()) {
+            // It is back, which matters more, as during an upgrade of the fleet.
+            Err(error) if !error.is_unconfirmed() => {
+                note!("Warning: it has no product yet: {error}");
+                Ok(())
+            }
+            given => Ok(given.map(drop)?),
+        }
     }
 
     fn report_hold(&self, published: &Published) {

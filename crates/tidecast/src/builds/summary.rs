@@ -3,6 +3,7 @@
 use anyhow::Result;
 use indicatif::DecimalBytes;
 use serde::Serialize;
+use tidecast_builds::Product;
 use tidecast_edge::admin::Published;
 use tidecast_wire::ids::Name;
 
@@ -12,6 +13,7 @@ use crate::{note, print_json, say};
 #[derive(Serialize)]
 pub struct Summary {
     pub name: Name,
+    pub product: Product,
     pub build: String,
     pub bytes: u64,
     pub files: usize,
@@ -41,7 +43,8 @@ impl Summary {
             Some(published) if published.repeated => "Published before",
             Some(_) => "Published",
         };
-        note!("{news}: {} in {}", DecimalBytes(self.bytes), counted(self.files as u64, "file"));
+        let files = counted(self.files as u64, "file");
+        note!("{news}: {} in {files}, of the product {}", DecimalBytes(self.bytes), self.product);
         let line = |what: String, bytes: Option<u64>| {
             let bytes = DecimalBytes(bytes.unwrap_or(self.full_bytes)).to_string();
             note!("{bytes:>11} to {what}");

@@ -73,6 +73,9 @@ impl Job {
             if get.wait {
                 install = install.outwaiting_expiry();
             }
+            if let Some(product) = &get.product {
+                install = install.expect_product(product.clone());
+            }
             if get.replace {
                 install = install.replacing();
             }
@@ -116,7 +119,10 @@ impl Job {
             Self::Install(way, install) => {
                 tell(News::Started);
                 match way {
-                    Way::Preload => installed(Ok(install.preload(output, events)?)),
+                    Way::Preload => match install.preload(output, events) {
+                        Err(error @ builds::Error::NotABuild) => Err(error.into()),
+                        outcome => installed(outcome),
+                    },
                     _ => installed(install.run(output, events)),
                 }
             }
@@ -232,6 +238,15 @@ fn installed(outcome: Result<builds::Installed, builds::Error>) -> Result<Outcom
         Err(other @ builds::Error::AnotherGame(_)) => {
             Err(anyhow!("{other}. Choose another folder, or add --replace"))
         }
+        Err(ref unknown @ builds::Error::UnknownGame { ref product, .. }) => Err(match product {
+            Some(product) => anyhow!(
+                "{unknown}. If it is the same game, add --product {product}. If not, choose another folder, or add --replace"
+            ),
+            None => anyhow!(
+                "{unknown}. If it is the same game, add --replace, or have its studio run `tidecast set-product`. \
+                 If not, choose another folder"
+            ),
+        }),
         Err(full @ builds::Error::DiskFull { .. }) => Err(make_room(full)),
         Err(error) => Err(error.into()),
     }

@@ -51,8 +51,11 @@ pub struct Get {
     /// Only download a preload, ahead of its release, and leave the folder's files as they are
     #[arg(long, conflicts_with_all = ["in_place", "reuse"])]
     preload: bool,
-    /// Delete the game that the folder holds, even if the build is no version of it
-    #[arg(long, conflicts_with_all = ["in_place", "preload"])]
+    /// Fail unless the build is of this product, as `publish` printed it. A folder that states none is taken for it
+    #[arg(long, conflicts_with_all = ["in_place", "reuse"])]
+    product: Option<tidecast_builds::Product>,
+    /// Delete the game that the folder holds, even if it is of another product
+    #[arg(long, conflicts_with = "in_place")]
     replace: bool,
     /// Get it as its publisher, even before its release. A studio's or a named admin's folder always does
     #[arg(long, conflicts_with_all = ["token_file", "console"])]
@@ -114,6 +117,7 @@ impl Get {
         let is_folder = self.output.is_dir() || self.output.as_os_str().as_bytes().ends_with(b"/");
         let mut way = match (is_folder, self.in_place) {
             _ if self.preload => Way::Preload,
+            _ if self.product.is_some() => Way::Folder,
             (true, _) => Way::Folder,
             (false, true) => Way::InPlace,
             (false, false) => Way::FileUnlessBuild,
@@ -121,6 +125,9 @@ impl Get {
         let (got, took) = loop {
             match self.try_by(way, &interrupt, &mut tokens)? {
                 (Outcome::Got(got), took) => break (got, took),
+                (Outcome::Instead(_), _) if self.product.is_some() => {
+                    bail!("{:?} is a single file, which has no product", self.name.as_str())
+                }
                 (Outcome::Instead(other), _) => way = other,
             }
         };

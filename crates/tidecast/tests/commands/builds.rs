@@ -34,7 +34,14 @@ pub fn publish(work: &Workdir, version: usize, options: &str) -> Value {
 
 #[track_caller]
 pub fn assert_installed(work: &Workdir, version: usize) {
-    work.tool("diff", &["-r", &format!("v{version}"), "game"]);
+    assert_holds(work, &format!("v{version}"));
+}
+
+/// The folder `game` must have what `source` has, and only its record besides.
+#[track_caller]
+pub fn assert_holds(work: &Workdir, source: &str) {
+    work.tool("diff", &["-r", "-x", ".tidecast", source, "game"]);
+    assert_eq!(work.tool("ls", &["-A", "game/.tidecast"]), "installed\n");
 }
 
 pub fn bases(summary: &Value) -> Vec<&str> {
@@ -137,18 +144,6 @@ fn an_old_build_goes_through_others_if_its_token_allows() {
 }
 
 #[test]
-fn a_digit_in_a_name_does_not_mix_the_builds_of_two_platforms() {
-    let (work, _up) = Workdir::with_fleet();
-    for name in ["game-win64-1.0", "game-win32-1.0", "game-win32-1.1", "game-r1"] {
-        publish_small(&work, name, "");
-    }
-    let next = publish_small(&work, "game-win64-1.1", "--dry-run");
-    assert_eq!(bases(&next), ["game-win64-1.0"]);
-    assert_eq!(builds_in(&next["rollbacks"]), ["game-win64-1.0"]);
-    assert_eq!(bases(&publish_small(&work, "game-r2", "--dry-run")), ["game-r1"]);
-}
-
-#[test]
 fn a_dry_run_or_a_repeat_publishes_nothing_new() {
     let (work, _up) = Workdir::with_fleet();
     publish(&work, 1, "");
@@ -181,7 +176,8 @@ fn a_read_only_folder_is_not_left_in_the_spool() {
     publish_small(&work, "game-1", "");
     fs::create_dir(work.path("spool")).unwrap();
     let like_any_user = ["--bounding-set=-dac_override", env!("CARGO_BIN_EXE_tidecast")];
-    let publish = "publish --fleet fleet small --name game-2 --spool spool".split(' ');
+    let publish =
+        "publish --fleet fleet small --name game-2 --product game --spool spool".split(' ');
     work.tool("setpriv", &Vec::from_iter(like_any_user.into_iter().chain(publish)));
     assert_eq!(fs::read_dir(work.path("spool")).unwrap().count(), 0);
 }

@@ -196,6 +196,7 @@ impl Workdir {
         let mut command = Command::new(env!("CARGO_BIN_EXE_tidecast"));
         command.args(arguments.split_whitespace()).current_dir(&self.0);
         command.env("XDG_CACHE_HOME", self.path("cache")).env("NO_PROXY", "*");
+        command.env("TIDECAST_PRODUCT", "game");
         command
     }
 }

@@ -7,7 +7,7 @@ use tidecast_console::{Event, Options, Refusal, Wait};
 use tidecast_testing::{system, unmount, with_private_mounts};
 
 use crate::branches::wait_until_live;
-use crate::builds::{assert_installed, install_of, publish, publish_small};
+use crate::builds::{assert_holds, assert_installed, install_of, publish, publish_small};
 use crate::harness::{Workdir, wait_for};
 use crate::library::options_of;
 
@@ -15,11 +15,14 @@ use crate::library::options_of;
 fn get_names_the_files_that_it_keeps_and_replaces_another_game_only_on_request() {
     let (work, _up) = Workdir::with_fleet();
     publish_small(&work, "kestrel-1", "");
-    publish_small(&work, "hawk-1", "");
+    publish_small(&work, "hawk-1", "--product hawk");
     work.run("get --fleet fleet kestrel-1 -o game");
-    work.refuse("get --fleet fleet hawk-1 -o game", "holds \"kestrel-1\", which is no version");
+    work.refuse(
+        "get --fleet fleet hawk-1 -o game",
+        "\"kestrel-1\" of the product game, which is no",
+    );
     work.run("get --fleet fleet hawk-1 -o game --replace");
-    work.tool("diff", &["-r", "small", "game"]);
+    assert_holds(&work, "small");
     fs::write(work.path("game/main.pak"), "a mod").unwrap();
     let mut repair = work.start("get --fleet fleet hawk-1 -o game");
     repair.succeed();
@@ -69,7 +72,7 @@ fn a_refused_renewal_does_not_cost_the_next_part_its_token() {
     control.renew_token("503 Service Unavailable");
     control.renew_token(other);
     assert_eq!(install.run(work.path("game"), &mut |_| {}).unwrap().patches, 2);
-    work.tool("diff", &["-r", "small", "game"]);
+    assert_holds(&work, "small");
 }
 
 #[test]
@@ -113,7 +116,7 @@ fn an_install_of_a_branch_does_not_wait_for_a_build_that_was_rolled_back_and_put
     work.run("branch back --fleet fleet live");
     work.run("reschedule --fleet fleet game-2 --release-in 10h");
     get.succeed();
-    work.tool("diff", &["-r", "small", "game"]);
+    assert_holds(&work, "small");
 }
 
 #[test]

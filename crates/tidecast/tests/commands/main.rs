@@ -19,6 +19,7 @@ mod map_changes;
 mod missing_multicast;
 mod old_stores;
 mod planning;
+mod products;
 mod publishing;
 mod real_homes;
 mod real_multicast;

@@ -109,7 +109,7 @@ fn studios_stay_apart_whatever_their_names_and_after_a_revocation() {
     assert!(bases(&publish_small(&work, "team-6-race-1", "--dry-run")).is_empty());
     work.refuse(
         "publish --fleet fleet small --name team-6-race-1 --from team-17-secret-1",
-        "the same studio",
+        "is of the product team-17/game",
     );
     work.run("certificate revoke --fleet fleet studio-team-6 studio-team-17 studio-idle-1");
     work.refuse(&issue("team"), "studio-team-17, which is revoked");

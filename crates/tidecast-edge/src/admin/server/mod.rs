@@ -37,6 +37,7 @@ mod copies;
 mod indexes;
 mod losses;
 mod network;
+mod products;
 mod studios;
 mod titles;
 mod token_keys;
@@ -241,6 +242,9 @@ impl Server {
             }
             Request::SetBranch { stamp, name, to } => {
                 reply(send, self.set_branch(stamp, name, to).await).await
+            }
+            Request::GiveProduct { stamp, names, product } => {
+                reply(send, self.give_product(stamp, (names, caller), product).await).await
             }
             Request::Pass { serial } => reply(send, self.pass(caller, serial)).await,
             Request::Revoke { ref consoles, .. }

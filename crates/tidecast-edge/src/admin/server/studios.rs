@@ -39,6 +39,7 @@ impl Server {
             Request::Prepare { name, .. }
             | Request::Reschedule { name, .. }
             | Request::Withdraw { name, .. } => own(name),
+            Request::GiveProduct { names, .. } => names.iter().try_for_each(own),
             Request::SetBranch { name, to, .. } => {
                 own(name).and(to.iter().try_for_each(|next| own(&next.build)))
             }

@@ -14,6 +14,7 @@ use tidecast_trust::Certificate;
 use tidecast_wire::catalogue::{Provider, Title};
 use tidecast_wire::ids::{BlockIndex, EdgeId, Name, ObjectId};
 use tidecast_wire::layout::{BLOCK_LOG2, Layout};
+use tidecast_wire::product::Product;
 use tidecast_wire::proof::lone_block_hash;
 use tidecast_wire::secret::Secret;
 use tokio::sync::Notify;
@@ -123,6 +124,9 @@ impl Server {
         (options, index): (PublishOptions, Option<BuildIndex>),
     ) -> Answer<Listed> {
         let intent = index.map_or(Ok(Intent::default()), |index| intent_of(index, layout))?;
+        if let Some(product) = intent.indexes.first().and_then(|index| Product::stated_in(index)) {
+            self.check_may_state(&product, caller)?;
+        }
         let title = match self.title(&name) {
             // A repeat. The log still has the last word, since this edge's catalogue may lag.
             Some(title) if title.layout.stored() == layout => {
@@ -165,6 +169,7 @@ impl Server {
         let is_asked = |name: &Name| of.as_ref().is_none_or(|of| name.whole() == of.as_str());
         let status = |(name, title): (&Name, &Arc<Title>)| TitleStatus {
             number: committed.then_some(title.number.on_the_wire()),
+            product: catalogue.product_of(name).cloned(),
             ..TitleStatus::new(name.clone(), title)
         };
         catalogue.titles.iter().filter(|(name, _)| is_asked(name)).map(status).collect()

@@ -1,8 +1,8 @@
-"""From a second admin's folder, `publish` makes no patches if a word follows the version. 0.5 made them.
+"""From a second admin's folder, `publish` makes patches though a word follows the version.
 
 That admin publishes kestrel-41-win64, and then kestrel-42-win64.
 
-Expected: a patch from the first, whose name is the same up to the first digit.
+Expected: a patch from the first, which is of the same product.
 With CONTROL=1 the fleet's own folder publishes them.
 """
 

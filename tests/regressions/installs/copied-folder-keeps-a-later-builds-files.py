@@ -1,12 +1,12 @@
-"""A folder that was copied elsewhere, without its record or its attributes, is not rolled back exactly.
+"""A folder that was copied elsewhere, without its attributes or anything beside it, is rolled back exactly.
 
 Expected: the file that only the later build has is gone. With CONTROL=1 the folder is not copied.
 """
 
 from pathlib import Path
 
-from harness import CONTROL, MB, bug, fine, need, noise
-from harness.folders import get, install, publish, up, write
+from harness import CONTROL, MB, bug, fine, need, noise, sh
+from harness.folders import get, install, publish, up
 
 
 def body():
@@ -16,7 +16,8 @@ def body():
     publish("kestrel-1.1", two)
     install("kestrel-1.1", "game", two)
     folder = "game" if CONTROL else "elsewhere/game"
-    write("elsewhere/game", two)
+    sh("mkdir", "elsewhere")
+    sh("cp", "-r", "game", "elsewhere")
     code, words = get("kestrel-1.0", folder)
     need(code == 0, f"the rollback failed: {words}")
     if Path(folder, "data/added.pak").exists():

@@ -1,0 +1,217 @@
+//! Decides whether the wanted build may take the folder, and which build the update starts from.
+//!
+//! Two builds that both have a product are versions of one game exactly when those are equal. If either has none,
+//! only a statement links them: the fleet's, the studio's in an index, or the application's. Names, shared bytes and
+//! patches show nothing, since games share engines and old patches were made by guesswork.
+
+use std::rc::Rc;
+
+use super::recognise::{first_clash, is_likelier, is_there, is_whole};
+use super::source::Stage;
+use super::statement::Statement;
+use super::{Update, is_unavailable};
+use crate::error::{Error, Result};
+use crate::index::Part;
+use crate::manifest::Manifest;
+
+/// What an installed build is to the wanted one.
+#[derive(Clone, Copy, PartialEq)]
+enum Relation {
+    Version,
+    AnotherGame,
+    Unknown,
+}
+
+/// A version of the wanted build that the folder may hold, though it does not say so.
+struct Candidate {
+    statement: Statement,
+    manifest: Rc<Manifest>,
+}
+
+impl Update<'_> {
+    /// Fails before any download if the update could harm another game. Otherwise it sets the base, unless a
+    /// journal binds that.
+    pub(super) fn admit(&mut self) -> Result<()> {
+        self.site.enter(Stage::Checking, self.index.size);
+        if self.journal.notes.is_binding {
+            return self.admit_under_journal();
+        }
+        self.start_from(Rc::default(), false);
+        if !self.has_anything()? {
+            return Ok(());
+        }
+        if let Some(recorded) = self.believed_record()? {
+            let manifest = recorded.manifest.clone().expect("a record has one");
+            let (relation, is_there) =
+                (self.vouched_relation(&recorded)?, is_there(&mut self.site.disk, &manifest));
+            if relation == Relation::Version {
+                self.identity.inherit(recorded.id, &recorded.identity);
+                self.start_from(manifest, false);
+                return if is_there { Ok(()) } else { self.start_from_likeliest() };
+            }
+            // The record outlives a game whose files were deleted.
+            if is_there {
+                return self.admit_beside(&recorded, relation);
+            }
+        }
+        if self.request.vouches_for_folder || self.request.replace {
+            return self.start_from_likeliest();
+        }
+        match self.start_from_whole_version(&Manifest::default())? {
+            true => Ok(()),
+            false => self.check_nothing_clashes(),
+        }
+    }
+
+    /// An unfinished update may have been replacing one game with another, so a version of either will do.
+    fn admit_under_journal(&mut self) -> Result<()> {
+        let mut refusal = None;
+        for held in Statement::of_target(&self.journal).into_iter().chain(self.recorded.clone()) {
+            match self.vouched_relation(&held)? {
+                Relation::Version => {
+                    self.identity.inherit(held.id, &held.identity);
+                    return Ok(());
+                }
+                other => _ = refusal.get_or_insert(self.refusal(&held, other)),
+            }
+        }
+        match refusal {
+            _ if self.request.replace => Ok(()),
+            Some(refusal) => Err(refusal),
+            None if self.request.vouches_for_folder => Ok(()),
+            None => self.check_nothing_clashes(),
+        }
+    }
+
+    /// The folder holds a build that is not known to be a version.
+    fn admit_beside(&mut self, recorded: &Statement, relation: Relation) -> Result<()> {
+        let manifest = recorded.manifest.clone().expect("a record has one");
+        // An add-on that is copied into a game brings its own record, in place of the game's.
+        if self.start_from_whole_version(&manifest)? {
+            return Ok(());
+        }
+        if !self.request.replace {
+            return Err(self.refusal(recorded, relation));
+        }
+        self.start_from(manifest, false);
+        Ok(())
+    }
+
+    /// The record, unless it is one from beside the folder that the folder does not bear out.
+    fn believed_record(&mut self) -> Result<Option<Statement>> {
+        let Some(recorded) = self.recorded.clone() else { return Ok(None) };
+        let manifest = recorded.manifest.as_ref().expect("a record has one");
+        let is_believed = match &self.labelled {
+            _ if !recorded.is_outside => true,
+            Some(labelled) if labelled.id == recorded.id => true,
+            Some(_) => is_whole(&mut self.site, manifest)?,
+            None => is_there(&mut self.site.disk, manifest),
+        };
+        Ok(is_believed.then_some(recorded))
+    }
+
+    /// By all but the application's word.
+    fn relation(&mut self, held: &Statement) -> Result<Relation> {
+        let by = |is_same| if is_same { Relation::Version } else { Relation::AnotherGame };
+        if let Some((old, new)) = held.identity.product.as_ref().zip(self.identity.product.as_ref())
+        {
+            return Ok(by(old == new));
+        }
+        let part = held.part.clone().or_else(|| self.part_that_gives(held));
+        // The fleet has said all that it knows of the wanted build itself.
+        if let Some(part) = part.filter(|part| *part != self.index.full)
+            && let Some(is_version) = self.site.source.is_version_of(&part)?
+        {
+            return Ok(by(is_version));
+        }
+        let is_kin =
+            held.family().any(|it| it == self.index.build || self.identity.kin.contains(&it));
+        Ok(if is_kin { Relation::Version } else { Relation::Unknown })
+    }
+
+    fn vouched_relation(&mut self, held: &Statement) -> Result<Relation> {
+        Ok(match self.relation(held)? {
+            Relation::Unknown if self.request.vouches_for_folder => Relation::Version,
+            relation => relation,
+        })
+    }
+
+    /// Version 0.5 recorded no title, but a patch or the index may name one.
+    fn part_that_gives(&self, held: &Statement) -> Option<Part> {
+        let earlier = self.index.earlier.iter().map(|(id, full)| (*id, full));
+        let patches = self.journal.patches.iter().map(|patch| (patch.to, &patch.part));
+        earlier.chain(patches).find(|(id, _)| *id == held.id).map(|(_, part)| part.clone())
+    }
+
+    fn refusal(&self, held: &Statement, relation: Relation) -> Error {
+        if relation == Relation::AnotherGame {
+            return Error::AnotherGame(held.describe());
+        }
+        let product = self.identity.product.clone().or(held.identity.product.clone());
+        Error::UnknownGame { holds: held.describe(), product }
+    }
+
+    /// With no word of what the folder holds, the update may only add to it.
+    fn check_nothing_clashes(&mut self) -> Result<()> {
+        if self.is_preload {
+            return Ok(());
+        }
+        let wanted = self.wanted()?;
+        let Some(path) = first_clash(&mut self.site, &wanted)? else { return Ok(()) };
+        let holds = format!("a {path:?} of its own with no record of its game");
+        Err(Error::UnknownGame { holds, product: self.identity.product.clone() })
+    }
+
+    /// Starts from a version of which the folder has every byte, if there is one that has no file of `other`'s.
+    fn start_from_whole_version(&mut self, other: &Manifest) -> Result<bool> {
+        for listed in self.listed_builds() {
+            let Some(Candidate { statement, manifest }) = self.candidate(listed)? else { continue };
+            let is_apart = manifest.files().all(|file| other.find(file.path).is_none());
+            if is_apart && is_whole(&mut self.site, &manifest)? {
+                self.identity.inherit(statement.id, &statement.identity);
+                self.start_from(manifest, true);
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// The folder is known to be this game. A guess at its version only says which hashes to look for and which
+    /// patches to try.
+    fn start_from_likeliest(&mut self) -> Result<()> {
+        let mut best = Rc::default();
+        for listed in self.listed_builds() {
+            let Some(Candidate { manifest, .. }) = self.candidate(listed)? else { continue };
+            if is_likelier(&mut self.site.disk, &manifest, &best) {
+                best = manifest.clone();
+                self.start_from(manifest, true);
+            }
+        }
+        Ok(())
+    }
+
+    /// Those whose manifests can be asked for, the wanted one first. A preload's is still encrypted.
+    fn listed_builds(&self) -> Vec<Statement> {
+        let wanted = Statement::of_title(self.index.build, self.index.full.clone());
+        let earlier =
+            self.index.earlier.iter().map(|(id, full)| Statement::of_title(*id, full.clone()));
+        let wanted = Some(wanted).filter(|_| !self.is_preload);
+        wanted.into_iter().chain(self.labelled.clone()).chain(earlier).collect()
+    }
+
+    fn candidate(&mut self, statement: Statement) -> Result<Option<Candidate>> {
+        if self.relation(&statement)? != Relation::Version {
+            return Ok(None);
+        }
+        let full = statement.part.as_ref().expect("it was listed by its title");
+        match self.fetch_manifest(full, statement.id) {
+            Err(error) if is_unavailable(&error) => Ok(None),
+            manifest => Ok(Some(Candidate { statement, manifest: manifest? })),
+        }
+    }
+
+    fn start_from(&mut self, base: Rc<Manifest>, is_guess: bool) {
+        let journal = &mut self.journal;
+        (journal.base, journal.target, journal.notes.is_guess) = (base.clone(), base, is_guess);
+    }
+}

@@ -1,0 +1,111 @@
+//! Which product each build is.
+//!
+//! A build's index states it. An index from before products can never change, so its build is *given* one here:
+//! by a command, or by its branch's move to a build that has one.
+
+use immutable_chunkmap::map::MapS;
+use immutable_chunkmap::set::SetS;
+
+use super::{Branch, Catalogue};
+use crate::ids::{Name, ObjectId};
+use crate::product::{Lineage, Product};
+
+/// It follows from the history's edits and from the indexes that the history keeps.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Products {
+    /// By the hash of the index.
+    stated: MapS<ObjectId, Product>,
+    given: MapS<Name, Product>,
+    /// The builds that state none and that each branch has named, even if it was rolled back from them since.
+    /// Players may have any of them.
+    named: MapS<Name, SetS<Name>>,
+}
+
+impl Products {
+    /// Notes what an index states.
+    pub fn note_index(&mut self, index: ObjectId, product: Product) {
+        self.stated.insert_cow(index, product);
+    }
+
+    /// It counts only for a build whose index states none.
+    pub fn give(&mut self, build: Name, product: Product) {
+        self.given.insert_cow(build, product);
+    }
+}
+
+impl Catalogue {
+    /// A build's product, if it has one.
+    pub fn product_of(&self, build: &Name) -> Option<&Product> {
+        self.stated_product(build).or_else(|| self.products.given.get(build))
+    }
+
+    /// The one in its index.
+    pub fn stated_product(&self, build: &Name) -> Option<&Product> {
+        self.products.stated.get(&self.titles.get(build)?.layout.object())
+    }
+
+    /// Remembers the builds that a branch has now, before a change can drop any.
+    pub fn remember_builds(&mut self, branch: &Name, now: u64) {
+        let builds = self.branches.get(branch).into_iter().flat_map(|it| it.builds(now));
+        let builds = Vec::from_iter(builds.filter(|it| self.stated_product(it).is_none()).cloned());
+        for build in builds {
+            self.products.named.get_or_default_cow(branch.clone()).insert_cow(build);
+        }
+    }
+
+    /// Replaces or removes a branch. Its builds that have no product get that of the one that it moves to.
+    pub fn set_branch(&mut self, name: &Name, branch: Option<Branch>, now: u64) {
+        let Some(branch) = branch else {
+            self.products.named.remove_cow(name);
+            self.branches.remove(name);
+            return;
+        };
+        self.remember_builds(name, now);
+        if let Some(product) = branch.last_move().and_then(|to| self.product_of(&to.build).cloned())
+        {
+            for build in branch.builds(now) {
+                if self.product_of(build).is_none() {
+                    self.products.give(build.clone(), product.clone());
+                }
+            }
+        }
+        self.branches.insert(name.clone(), branch);
+    }
+
+    /// The builds that a branch has, and its coming one.
+    pub fn builds_of_branch<'a>(&'a self, branch: &Name) -> impl Iterator<Item = &'a Name> {
+        let branch = self.branches.get(branch).into_iter();
+        branch.flat_map(|it| it.builds(0).chain(it.next.iter().map(|next| &next.build)))
+    }
+
+    /// What to tell a console that gets `title` for `asked`. `installed` is a part of the build that it has: a
+    /// part's name has a hash, so another fleet's build of the same name does not pass for this fleet's.
+    pub fn lineage(
+        &self,
+        title: &Name,
+        asked: &Name,
+        installed: Option<&Name>,
+        now: u64,
+    ) -> Option<Lineage> {
+        let build = whole_if_preview(title);
+        let installed = installed.filter(|part| self.titles.contains_key(*part));
+        let is_version = |old: Name| match (self.product_of(&old), self.product_of(&build)) {
+            (Some(old), Some(new)) => Some(old == new),
+            _ => self.has_named(&whole_if_preview(asked), &old, now).then_some(true),
+        };
+        let lineage = Lineage {
+            product: self.products.given.get(&build).cloned(),
+            replaces_installed: installed.and_then(Name::owner).and_then(is_version),
+        };
+        (lineage != Lineage::default()).then_some(lineage)
+    }
+
+    fn has_named(&self, branch: &Name, build: &Name, now: u64) -> bool {
+        self.branches.get(branch).is_some_and(|it| it.has(build, now))
+            || self.products.named.get(branch).is_some_and(|it| it.contains(build))
+    }
+}
+
+fn whole_if_preview(name: &Name) -> Name {
+    name.owner().filter(|_| name.is_preview()).unwrap_or_else(|| name.clone())
+}
