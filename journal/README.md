@@ -42,6 +42,7 @@ it is. Commit 400fe04 is version 0.1.0. The carousel is whole for the last time 
 | [One transaction for a folder](one-transaction-for-a-folder.md) | How does an update lose no file of the player's? |
 | [Updating in place](updating-in-place.md) | How does an update survive a power cut, with no room for a second copy? |
 | [Branches, preloads and studios](branches-and-studios.md) | How little must the fleet learn, for a studio to run its own releases? |
+| [Keeping studios apart](keeping-studios-apart.md) | How can studios neither overlap nor detect each other's files, after any restore, and keep their names? |
 
 ## A console and its line
 

@@ -19,3 +19,5 @@
 **What is left.** A forgotten studio that has no title or branch leaves no trace outside its own folder. Only the first option would mend that. `a_forgotten_studio_keeps_its_names_though_it_has_used_none` is expected to fail.
 
 **Test.** `a_folder_that_has_forgotten_a_studio_gives_nobody_its_names`. The tester's script failed before the fix and passes with it.
+
+**Mended in 0.7.** See [Keeping studios apart](../keeping-studios-apart.md).

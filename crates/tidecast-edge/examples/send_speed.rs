@@ -14,6 +14,7 @@ use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 use std::{env, thread};
+use tidecast_wire::studio::CopyId;
 
 use rustix::time::{ClockId, clock_gettime};
 use tidecast_edge::{BlockCache, Disk, Fingerprints, Stats};
@@ -193,7 +194,7 @@ fn stored_titles(scratch: &std::path::Path, count: u32) -> Outcome<(Store, Vec<T
     let layouts = (0..count).map(import).collect::<Result<Vec<_>, _>>()?;
     let (store, mut titles) = (Store::open(&config)?, Vec::new());
     for (number, layout) in (0..).zip(layouts) {
-        let object = store.object(&layout).ok_or("the import left no object")?;
+        let object = store.object(&CopyId::common(layout)).ok_or("the import left no object")?;
         let coding = Coding::new(&layout);
         // The disk's speed is not what is measured, so the rows start in the page cache.
         for generation in 0..coding.generations() {

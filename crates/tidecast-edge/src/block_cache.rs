@@ -6,8 +6,8 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use lru::LruCache;
 use tidecast_store::{Store, StoredObject};
 use tidecast_wire::ids::BlockIndex;
-use tidecast_wire::layout::Layout;
 use tidecast_wire::proof::ProvenBlock;
+use tidecast_wire::studio::CopyId;
 
 use crate::fingerprints::{Fingerprints, PART_BYTES, hash};
 
@@ -21,7 +21,7 @@ pub struct BlockCache {
 }
 
 struct Recent {
-    blocks: LruCache<(Layout, BlockIndex), Arc<ProvenBlock>>,
+    blocks: LruCache<(CopyId, BlockIndex), Arc<ProvenBlock>>,
     bytes: usize,
     limit: usize,
 }
@@ -34,27 +34,27 @@ impl BlockCache {
     }
 
     /// The store's copy of an object, if it is whole.
-    pub fn object(&self, layout: &Layout) -> Option<Arc<StoredObject>> {
-        self.store.object(&layout.stored())
+    pub fn object(&self, id: &CopyId) -> Option<Arc<StoredObject>> {
+        self.store.object(&id.stored())
     }
 
     /// A block that is in memory.
-    pub fn cached(&self, layout: &Layout, index: BlockIndex) -> Option<Arc<ProvenBlock>> {
-        self.recent().blocks.get(&(*layout, index)).cloned()
+    pub fn cached(&self, id: &CopyId, index: BlockIndex) -> Option<Arc<ProvenBlock>> {
+        self.recent().blocks.get(&(*id, index)).cloned()
     }
 
     /// A proven block, or `None` while the stored one is bad or missing. It may wait for the disk.
-    pub fn block(&self, layout: &Layout, index: BlockIndex) -> Option<Arc<ProvenBlock>> {
-        if let Some(block) = self.cached(layout, index) {
+    pub fn block(&self, id: &CopyId, index: BlockIndex) -> Option<Arc<ProvenBlock>> {
+        if let Some(block) = self.cached(id, index) {
             return Some(block);
         }
         let buffer = self.recent().make_room();
         // The store logs a bad block and heals it.
-        let block = self.store.copy(&layout.stored())?.read(index, buffer).ok()?;
-        let block = Arc::new(block.with_mtu(layout.mtu()));
-        self.fingerprints.of(layout).learn(&block);
+        let block = self.store.copy(&id.stored())?.read(index, buffer).ok()?;
+        let block = Arc::new(block.with_mtu(id.layout.mtu()));
+        self.fingerprints.of(&id.layout).learn(&block);
         let mut recent = self.recent();
-        if recent.blocks.put((*layout, index), block.clone()).is_none() {
+        if recent.blocks.put((*id, index), block.clone()).is_none() {
             recent.bytes += block.bytes().len();
         }
         Some(block)
@@ -64,19 +64,20 @@ impl BlockCache {
     /// has it in its page cache. It never waits for the disk.
     pub fn cached_piece<'a>(
         &self,
-        layout: &Layout,
+        id: &CopyId,
         (index, piece): (BlockIndex, Range<usize>),
         buffer: &'a mut Vec<u8>,
     ) -> Option<&'a [u8]> {
-        let prints = self.fingerprints.of(layout);
+        let prints = self.fingerprints.of(&id.layout);
         let hashes = prints
             .of_block(index)?
             .get(piece.start / PART_BYTES..piece.end.div_ceil(PART_BYTES))?;
         let start = piece.start / PART_BYTES * PART_BYTES;
-        let length = (hashes.len() * PART_BYTES).min(layout.proven_len(index).checked_sub(start)?);
+        let length =
+            (hashes.len() * PART_BYTES).min(id.layout.proven_len(index).checked_sub(start)?);
         buffer.resize(length.max(buffer.len()), 0);
         let parts = &mut buffer[..length];
-        self.store.copy(&layout.stored())?.read_cached(index, start, parts).ok()?;
+        self.store.copy(&id.stored())?.read_cached(index, start, parts).ok()?;
         // After a mismatch the caller reads the whole block, which is how the store learns of it.
         let is_sound = parts.chunks(PART_BYTES).map(hash).eq(hashes.iter().copied());
         parts.get(piece.start - start..piece.end - start).filter(|_| is_sound)

@@ -10,8 +10,8 @@ use tidecast_sender::{Blocks, Read};
 use tidecast_store::Wait;
 use tidecast_wire::code::{CodedRow, Generation, HashList, RowId};
 use tidecast_wire::ids::BlockIndex;
-use tidecast_wire::layout::Layout;
 use tidecast_wire::proof::ProvenBlock;
+use tidecast_wire::studio::CopyId;
 
 use crate::BlockCache;
 use crate::memory::STACK_BYTES;
@@ -54,16 +54,16 @@ impl Disk {
 }
 
 impl Blocks for Disk {
-    fn holds(&mut self, layout: &Layout) -> bool {
-        self.cache.object(layout).is_some()
+    fn holds(&mut self, copy: &CopyId) -> bool {
+        self.cache.object(copy).is_some()
     }
 
-    fn can_send(&mut self, layout: &Layout) -> bool {
-        self.cache.object(layout).is_some_and(|object| object.is_precoded())
+    fn can_send(&mut self, copy: &CopyId) -> bool {
+        self.cache.object(copy).is_some_and(|object| object.is_precoded())
     }
 
-    fn read_row(&mut self, layout: &Layout, generation: Generation, id: RowId) -> Read<CodedRow> {
-        let Some(object) = self.cache.object(layout) else { return Read::ready(None) };
+    fn read_row(&mut self, copy: &CopyId, generation: Generation, id: RowId) -> Read<CodedRow> {
+        let Some(object) = self.cache.object(copy) else { return Read::ready(None) };
         // Handing the work to a thread would cost about as much as doing it.
         match object.read_row(generation, id, Wait::Never) {
             Ok(row) => Read::ready(Some(row)),
@@ -71,27 +71,27 @@ impl Blocks for Disk {
         }
     }
 
-    fn read_hashes(&mut self, layout: &Layout) -> Read<Arc<HashList>> {
-        let Some(object) = self.cache.object(layout) else { return Read::ready(None) };
+    fn read_hashes(&mut self, copy: &CopyId) -> Read<Arc<HashList>> {
+        let Some(object) = self.cache.object(copy) else { return Read::ready(None) };
         match object.cached_hashes() {
             Some(hashes) => Read::ready(Some(hashes)),
             None => self.request(move |_| object.read_hashes().ok()),
         }
     }
 
-    fn read_block(&mut self, &layout: &Layout, index: BlockIndex) -> Read<Arc<ProvenBlock>> {
-        match self.cache.cached(&layout, index) {
+    fn read_block(&mut self, &copy: &CopyId, index: BlockIndex) -> Read<Arc<ProvenBlock>> {
+        match self.cache.cached(&copy, index) {
             Some(block) => Read::ready(Some(block)),
-            None => self.request(move |cache| cache.block(&layout, index)),
+            None => self.request(move |cache| cache.block(&copy, index)),
         }
     }
 
     fn cached_piece(
         &mut self,
-        layout: &Layout,
+        copy: &CopyId,
         index: BlockIndex,
         piece: Range<usize>,
     ) -> Option<&[u8]> {
-        self.cache.cached_piece(layout, (index, piece), &mut self.buffer)
+        self.cache.cached_piece(copy, (index, piece), &mut self.buffer)
     }
 }

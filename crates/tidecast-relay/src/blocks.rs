@@ -3,11 +3,12 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use tidecast_console::{Layout, ProvenBlock};
+use tidecast_console::ProvenBlock;
 use tidecast_edge::Disk;
 use tidecast_sender::{Blocks, Read};
 use tidecast_wire::code::{CodedRow, Generation, HashList, RowId};
 use tidecast_wire::ids::BlockIndex;
+use tidecast_wire::studio::CopyId;
 
 use crate::arrivals::Fills;
 
@@ -17,42 +18,37 @@ pub(crate) struct RelayBlocks {
 }
 
 impl Blocks for RelayBlocks {
-    fn holds(&mut self, layout: &Layout) -> bool {
+    fn holds(&mut self, copy: &CopyId) -> bool {
         // A fill ends after its copy is whole, so in this order there is no moment with neither.
-        self.fills.has(layout) || self.disk.holds(layout)
+        self.fills.has(&copy.layout) || self.disk.holds(copy)
     }
 
-    fn can_send(&mut self, _: &Layout) -> bool {
+    fn can_send(&mut self, _: &CopyId) -> bool {
         false
     }
 
-    fn read_row(&mut self, _: &Layout, _: Generation, _: RowId) -> Read<CodedRow> {
+    fn read_row(&mut self, _: &CopyId, _: Generation, _: RowId) -> Read<CodedRow> {
         Read::ready(None)
     }
 
-    fn read_hashes(&mut self, _: &Layout) -> Read<Arc<HashList>> {
+    fn read_hashes(&mut self, _: &CopyId) -> Read<Arc<HashList>> {
         Read::ready(None)
     }
 
-    fn read_block(&mut self, layout: &Layout, block: BlockIndex) -> Read<Arc<ProvenBlock>> {
-        self.fills.read(layout, block).unwrap_or_else(|| self.disk.read_block(layout, block))
+    fn read_block(&mut self, copy: &CopyId, block: BlockIndex) -> Read<Arc<ProvenBlock>> {
+        self.fills.read(&copy.layout, block).unwrap_or_else(|| self.disk.read_block(copy, block))
     }
 
     fn cached_piece(
         &mut self,
-        layout: &Layout,
+        copy: &CopyId,
         block: BlockIndex,
         piece: Range<usize>,
     ) -> Option<&[u8]> {
-        self.disk.cached_piece(layout, block, piece)
+        self.disk.cached_piece(copy, block, piece)
     }
 
-    fn expect(
-        &mut self,
-        layout: &Layout,
-        holder: u64,
-        blocks: &mut dyn Iterator<Item = BlockIndex>,
-    ) {
-        self.fills.expect(layout, holder, blocks);
+    fn expect(&mut self, copy: &CopyId, holder: u64, blocks: &mut dyn Iterator<Item = BlockIndex>) {
+        self.fills.expect(&copy.layout, holder, blocks);
     }
 }

@@ -19,6 +19,7 @@ use tidecast_sender::Holders;
 use tidecast_wire::https::{Chunk, Resource};
 use tidecast_wire::ids::BlockIndex;
 use tidecast_wire::relay::Ticket;
+use tidecast_wire::studio::CopyId;
 use tidecast_wire::time::Time;
 
 use crate::arrivals::Fills;
@@ -99,7 +100,7 @@ impl Chunks {
             let (first, _) = chunk.first_piece(&bytes);
             let count = 1 + (READ_AHEAD * bytes.len()).div_ceil(layout.block_size());
             self.fills.expect(&layout, ticket.holder, (first..layout.blocks()).take(count));
-        } else if self.blocks.object(&layout).is_none() {
+        } else if self.blocks.object(&CopyId::common(layout)).is_none() {
             return Err(StatusCode::NOT_FOUND);
         }
         while let asked = now()
@@ -151,7 +152,8 @@ impl Chunks {
         until: Time,
     ) -> Option<Bytes> {
         let mut buffer = Vec::new();
-        if let Some(cached) = self.blocks.cached_piece(&layout, (block, piece.clone()), &mut buffer)
+        if let Some(cached) =
+            self.blocks.cached_piece(&CopyId::common(layout), (block, piece.clone()), &mut buffer)
         {
             let start = cached.as_ptr().addr() - buffer.as_ptr().addr();
             return Some(Bytes::from(buffer).slice(start..start + piece.len()));
@@ -159,7 +161,9 @@ impl Chunks {
         tokio::time::timeout(until - now(), self.fills.wait_for(&layout, block)).await.ok()?;
         let blocks = self.blocks.clone();
         let proven =
-            tokio::task::spawn_blocking(move || blocks.block(&layout, block)).await.ok()??;
+            tokio::task::spawn_blocking(move || blocks.block(&CopyId::common(layout), block))
+                .await
+                .ok()??;
         Some(Bytes::copy_from_slice(&proven.bytes()[piece]))
     }
 }

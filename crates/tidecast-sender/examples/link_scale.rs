@@ -24,6 +24,7 @@ use tidecast_wire::message::{Measurements, Message, Notice, Request, ToConsole};
 use tidecast_wire::network_map::{Description, Link, NetworkMap, Prefix};
 use tidecast_wire::proof::ProvenBlock;
 use tidecast_wire::secret::Secret;
+use tidecast_wire::studio::CopyId;
 use tidecast_wire::time::{FleetTime, Time, TimeOfDay};
 use tidecast_wire::token::Claims;
 
@@ -266,23 +267,23 @@ impl Connections for Consoles {
 struct NoBlocks;
 
 impl Blocks for NoBlocks {
-    fn holds(&mut self, _: &Layout) -> bool {
+    fn holds(&mut self, _: &CopyId) -> bool {
         true
     }
 
-    fn can_send(&mut self, _: &Layout) -> bool {
+    fn can_send(&mut self, _: &CopyId) -> bool {
         true
     }
 
-    fn read_row(&mut self, _: &Layout, _: Generation, _: RowId) -> Read<CodedRow> {
+    fn read_row(&mut self, _: &CopyId, _: Generation, _: RowId) -> Read<CodedRow> {
         Read::ready(None)
     }
 
-    fn read_hashes(&mut self, _: &Layout) -> Read<Arc<HashList>> {
+    fn read_hashes(&mut self, _: &CopyId) -> Read<Arc<HashList>> {
         Read::ready(None)
     }
 
-    fn read_block(&mut self, _: &Layout, _: BlockIndex) -> Read<Arc<ProvenBlock>> {
+    fn read_block(&mut self, _: &CopyId, _: BlockIndex) -> Read<Arc<ProvenBlock>> {
         Read::ready(None)
     }
 }

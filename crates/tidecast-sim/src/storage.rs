@@ -9,6 +9,7 @@ use tidecast_wire::code::{CodedRow, Generation, HashList, RowId};
 use tidecast_wire::ids::BlockIndex;
 use tidecast_wire::layout::Layout;
 use tidecast_wire::proof::ProvenBlock;
+use tidecast_wire::studio::CopyId;
 use tidecast_wire::time::Time;
 
 use crate::object::Object;
@@ -66,17 +67,17 @@ impl<'a> Storage<'a> {
 }
 
 impl Blocks for Storage<'_> {
-    fn holds(&mut self, _: &Layout) -> bool {
+    fn holds(&mut self, _: &CopyId) -> bool {
         self.contents.is_filled
     }
 
-    fn can_send(&mut self, _: &Layout) -> bool {
+    fn can_send(&mut self, _: &CopyId) -> bool {
         self.contents.is_precoded
     }
 
-    fn read_row(&mut self, layout: &Layout, generation: Generation, id: RowId) -> Read<CodedRow> {
+    fn read_row(&mut self, copy: &CopyId, generation: Generation, id: RowId) -> Read<CodedRow> {
         let (object, Contents { is_precoded, rot, wrong_rows, .. }) =
-            (self.object(layout), self.contents);
+            (self.object(&copy.layout), self.contents);
         let is_rotten = rot.is_some_and(|one_in| {
             let sum = object.precoder.sum(generation, id);
             sum.terms().iter().any(|place| u32::from(*place).is_multiple_of(one_in))
@@ -87,25 +88,27 @@ impl Blocks for Storage<'_> {
         self.read((is_precoded && !is_rotten).then(|| make(object, generation, id)))
     }
 
-    fn read_hashes(&mut self, layout: &Layout) -> Read<Arc<HashList>> {
+    fn read_hashes(&mut self, copy: &CopyId) -> Read<Arc<HashList>> {
         let is_readable = self.contents.is_filled && !self.contents.is_lost;
-        self.read(is_readable.then(|| self.object(layout).hashes.clone()))
+        self.read(is_readable.then(|| self.object(&copy.layout).hashes.clone()))
     }
 
-    fn read_block(&mut self, layout: &Layout, block: BlockIndex) -> Read<Arc<ProvenBlock>> {
-        self.read(self.is_readable(block).then(|| self.object(layout).block(block)))
+    fn read_block(&mut self, copy: &CopyId, block: BlockIndex) -> Read<Arc<ProvenBlock>> {
+        self.read(self.is_readable(block).then(|| self.object(&copy.layout).block(block)))
     }
 
     /// The first half of two blocks in three is in memory, so that fetches take every route.
     fn cached_piece(
         &mut self,
-        layout: &Layout,
+        copy: &CopyId,
         block: BlockIndex,
         piece: Range<usize>,
     ) -> Option<&[u8]> {
-        let is_cached = !block.is_multiple_of(3) && piece.start < layout.block_len(block) / 2;
-        let stored =
-            self.object(layout).stored(block).filter(|_| is_cached && self.is_readable(block));
+        let is_cached = !block.is_multiple_of(3) && piece.start < copy.layout.block_len(block) / 2;
+        let stored = self
+            .object(&copy.layout)
+            .stored(block)
+            .filter(|_| is_cached && self.is_readable(block));
         stored?.bytes().get(piece)
     }
 }

@@ -9,6 +9,7 @@ use std::error::Error;
 use std::fs::File;
 use std::thread;
 use std::time::Instant;
+use tidecast_wire::studio::CopyId;
 
 use rustix::fs::{Advice, fadvise};
 use tidecast_store::{Store, StoredObject, Wait, import, precoded_path};
@@ -31,7 +32,8 @@ fn main() -> Result<(), Box<dyn Error>> {
     })?;
     println!("import: {:.1} Gbit/s", gbit_per_s(length, started));
 
-    let object = Store::open(&config)?.object(&layout).ok_or("the import is not there")?;
+    let object =
+        Store::open(&config)?.object(&CopyId::common(layout)).ok_or("the import is not there")?;
     report("blocks from the page cache", length, || {
         let read = |buffer, block| object.read(block, buffer).map(|block| block.into_buffer());
         Ok((0..layout.blocks()).try_fold(Vec::new(), read).map(drop)?)

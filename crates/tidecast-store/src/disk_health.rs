@@ -81,9 +81,9 @@ async fn find_deleted(store: &Store) {
         let objects = whole_copies(store, LOOKED_FOR);
         blocking(move || {
             let gone = objects.iter().filter(|one| {
-                let (folder, layout) = (&one.disk.folder, one.layout());
-                !folder.has_whole(&layout).unwrap_or(false)
-                    || (one.is_precoded() && !folder.has_precoded(&layout))
+                let (folder, id) = (&one.disk.folder, one.id());
+                !folder.has_whole(&id).unwrap_or(false)
+                    || (one.is_precoded() && !folder.has_precoded(&id))
             });
             for object in gone {
                 object.reopen();

@@ -28,7 +28,7 @@ pub(crate) async fn fill(object: &Arc<StoredObject>, peers: &Peers, turns: &Sema
         _ = filled => {}
         () = gather(object, peers, turns) => {}
     }
-    object.disk.searches.end(&layout);
+    object.disk.searches.end(&object.id());
     if matches!(object.holding(), Holding::Partial(_)) {
         let (copy, _turn) = (object.clone(), turns.acquire().await);
         if blocking(move || copy.complete()).await.is_ok() {
@@ -49,7 +49,7 @@ async fn gather(object: &Arc<StoredObject>, peers: &Peers, turns: &Semaphore) {
         let first = object.held_blocks();
         let fetched = peers.fetch(object, first..layout.blocks().min(first + run)).await;
         drop(turn);
-        object.disk.searches.note(Instant::now(), layout, fetched);
+        object.disk.searches.note(Instant::now(), object.id(), fetched);
         sleep(backoff.after(fetched == Fetched::Blocks)).await;
     }
 }

@@ -1,5 +1,5 @@
-//! Where copies live: `v1/HASH-LENGTH-BLOCKLOG2/{data,proofs,precoded-1}`, with `.partial` after the
-//! folder's name until every block is proven and synced.
+//! Where copies live: `v1/HASH-LENGTH-BLOCKLOG2/{data,proofs,precoded-1}`. A studio's has a hyphen and its ID after
+//! the folder's name, and any has `.partial` there until every block is proven and synced.
 
 use std::collections::HashSet;
 use std::fs::{self, File};
@@ -12,6 +12,7 @@ use rustix::fs::StatVfs;
 use tidecast_wire::code::{Coding, ROW_BYTES};
 use tidecast_wire::ids::ObjectId;
 use tidecast_wire::layout::Layout;
+use tidecast_wire::studio::CopyId;
 
 use crate::files::{BlockFiles, Files, proof_offset, prove, reserve, stored_bytes, uncache};
 use crate::precoded_file::{NotPrecoded, PrecodedFile, precoded_len};
@@ -80,13 +81,18 @@ pub fn import(
         })
     };
     index::in_parallel(coding.generations(), precode).map_err(&failed)?;
-    precoded.seal().and_then(|()| folder.commit(scratch.path(), &files)).map_err(&failed)?;
+    precoded
+        .seal()
+        .and_then(|()| folder.commit(scratch.path(), &files, &CopyId::common(layout)))
+        .map_err(&failed)?;
     Ok(layout)
 }
 
-/// The file of a whole copy's precoded rows, in the store whose folder is `root`.
+/// The file of a whole common copy's precoded rows, in the store whose folder is `root`.
 pub fn precoded_path(root: &Path, layout: &Layout) -> PathBuf {
-    Folder { path: root.join(VERSION), precodes: true, device: 0 }.whole(layout).join(PRECODED)
+    Folder { path: root.join(VERSION), precodes: true, device: 0 }
+        .whole(&CopyId::common(*layout))
+        .join(PRECODED)
 }
 
 /// A folder of copies. Several processes may use one at once.
@@ -121,17 +127,18 @@ impl Folder {
     }
 
     /// The copies found here, whole or partial.
-    pub fn list(&self) -> Result<HashSet<Layout>, Error> {
-        let layouts = fs::read_dir(&self.path).and_then(|entries| {
+    pub fn list(&self) -> Result<HashSet<CopyId>, Error> {
+        let ids = fs::read_dir(&self.path).and_then(|entries| {
             entries.filter_map(|entry| entry.map(|e| parse_name(&e.path())).transpose()).collect()
         });
-        layouts.map_err(Error::at(&self.path))
+        ids.map_err(Error::at(&self.path))
     }
 
     /// Opens a copy, and says whether it is whole. A new one gets all its room at once, so a full
     /// disk shows before any byte is moved.
-    pub fn open_copy(&self, layout: &Layout) -> Result<(Files, bool), Error> {
-        let (whole, partial) = (self.whole(layout), self.partial(layout));
+    pub fn open_copy(&self, id: &CopyId) -> Result<(Files, bool), Error> {
+        let (whole, partial) = (self.whole(id), self.partial(id));
+        let layout = &id.layout;
         let open = || {
             self.check_mounted()?;
             if whole.try_exists()? {
@@ -157,40 +164,40 @@ impl Folder {
     }
 
     /// Whether both files of a whole copy are here.
-    pub fn has_whole(&self, layout: &Layout) -> io::Result<bool> {
+    pub fn has_whole(&self, id: &CopyId) -> io::Result<bool> {
         self.check_mounted()?;
-        has_full_length(&self.whole(layout), layout)
+        has_full_length(&self.whole(id), &id.layout)
     }
 
     /// Whether a whole copy's precoded file is here, and is not empty.
-    pub fn has_precoded(&self, layout: &Layout) -> bool {
-        fs::metadata(self.whole(layout).join(PRECODED)).is_ok_and(|found| found.len() > 0)
+    pub fn has_precoded(&self, id: &CopyId) -> bool {
+        fs::metadata(self.whole(id).join(PRECODED)).is_ok_and(|found| found.len() > 0)
     }
 
     /// Opens the files of a copy that has been open before.
-    pub fn reopen(&self, layout: &Layout) -> io::Result<Files> {
+    pub fn reopen(&self, id: &CopyId) -> io::Result<Files> {
         self.check_mounted()?;
-        let open = |folder: PathBuf| open_files(&folder, layout, false);
+        let open = |folder: PathBuf| open_files(&folder, &id.layout, false);
         // A copy only ever moves from the first name to the second, so this order can't miss it.
-        match open(self.partial(layout)) {
-            Ok(files) if !self.whole(layout).is_dir() => {
+        match open(self.partial(id)) {
+            Ok(files) if !self.whole(id).is_dir() => {
                 files.source.data.lock_shared().map(|()| files)
             }
             Err(cause) if cause.kind() != io::ErrorKind::NotFound => Err(cause),
-            _ => open(self.whole(layout)),
+            _ => open(self.whole(id)),
         }
     }
 
     /// Makes a partial copy, all of whose blocks are proven, whole and durable.
-    pub fn complete(&self, files: &BlockFiles) -> io::Result<()> {
-        let partial = self.partial(&files.layout);
-        self.commit(&partial, files)?;
+    pub fn complete(&self, files: &BlockFiles, id: &CopyId) -> io::Result<()> {
+        let partial = self.partial(id);
+        self.commit(&partial, files, id)?;
         remove(&partial)
     }
 
-    fn commit(&self, from: &Path, files: &BlockFiles) -> io::Result<()> {
+    fn commit(&self, from: &Path, files: &BlockFiles, id: &CopyId) -> io::Result<()> {
         files.sync()?;
-        let whole = self.whole(&files.layout);
+        let whole = self.whole(id);
         match sync_folder(from).and_then(|()| fs::rename(from, &whole)) {
             // Unless another process that shares the folder got there first.
             Err(cause) if !whole.is_dir() => Err(cause),
@@ -199,8 +206,8 @@ impl Folder {
     }
 
     /// Removes a partial copy, unless another process is still filling it.
-    pub fn remove_partial(&self, layout: &Layout) -> io::Result<()> {
-        let partial = self.partial(layout);
+    pub fn remove_partial(&self, id: &CopyId) -> io::Result<()> {
+        let partial = self.partial(id);
         let Ok(data) = File::open(partial.join(DATA)) else { return remove(&partial) };
         match data.try_lock() {
             Ok(()) => remove(&partial),
@@ -209,25 +216,31 @@ impl Folder {
         }
     }
 
-    pub fn remove_whole(&self, layout: &Layout) -> io::Result<()> {
-        remove(&self.whole(layout))
+    pub fn remove_whole(&self, id: &CopyId) -> io::Result<()> {
+        remove(&self.whole(id))
     }
 
-    fn whole(&self, layout: &Layout) -> PathBuf {
-        self.path.join(format!("{}-{}-{}", layout.object(), layout.length(), layout.block_log2()))
+    fn whole(&self, id: &CopyId) -> PathBuf {
+        let CopyId { studio, layout } = id;
+        let name = format!("{}-{}-{}", layout.object(), layout.length(), layout.block_log2());
+        self.path.join(match studio {
+            Some(studio) => format!("{name}-{studio}"),
+            None => name,
+        })
     }
 
-    fn partial(&self, layout: &Layout) -> PathBuf {
-        let mut path = self.whole(layout).into_os_string();
+    fn partial(&self, id: &CopyId) -> PathBuf {
+        let mut path = self.whole(id).into_os_string();
         path.push(PARTIAL);
         path.into()
     }
 }
 
-fn parse_name(path: &Path) -> Option<Layout> {
-    let mut parts = path.file_stem()?.to_str()?.splitn(3, '-');
+fn parse_name(path: &Path) -> Option<CopyId> {
+    let mut parts = path.file_stem()?.to_str()?.splitn(4, '-');
     let object = ObjectId(hex::FromHex::from_hex(parts.next()?).ok()?);
-    Layout::new(object, parts.next()?.parse().ok()?, parts.next()?.parse().ok()?).ok()
+    let layout = Layout::new(object, parts.next()?.parse().ok()?, parts.next()?.parse().ok()?);
+    Some(CopyId { layout: layout.ok()?, studio: parts.next().map(str::parse).transpose().ok()? })
 }
 
 fn has_full_length(folder: &Path, layout: &Layout) -> io::Result<bool> {

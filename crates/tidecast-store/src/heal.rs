@@ -15,11 +15,11 @@ const HEALS_AT_ONCE: usize = 16;
 
 /// Mends blocks as they are found, for ever. Each batch takes one of `turns`.
 pub(crate) async fn heal(object: &Arc<StoredObject>, peers: &Peers, turns: &Semaphore) {
-    let (layout, mut backoff) = (object.layout(), Backoff::new());
+    let (id, mut backoff) = (object.id(), Backoff::new());
     loop {
         let blocks = object.damage.next(HEALS_AT_ONCE);
         if blocks.is_empty() {
-            object.disk.searches.end(&layout);
+            object.disk.searches.end(&id);
             object.damage.to_heal.notified().await;
             continue;
         }
@@ -27,7 +27,7 @@ pub(crate) async fn heal(object: &Arc<StoredObject>, peers: &Peers, turns: &Sema
         let outcomes = join_all(blocks.into_iter().map(|block| mend(object, peers, block))).await;
         drop(turn);
         let best = outcomes.into_iter().min().expect("the batch has a block");
-        object.disk.searches.note(Instant::now(), layout, best);
+        object.disk.searches.note(Instant::now(), id, best);
         sleep(backoff.after(best == Fetched::Blocks)).await;
     }
 }

@@ -103,7 +103,7 @@ impl Hold {
 
 impl Drop for Hold {
     fn drop(&mut self) {
-        if let Some(entry) = self.store.entries().get_mut(&self.object.layout()) {
+        if let Some(entry) = self.store.entries().get_mut(&self.object.id()) {
             entry.holds -= 1;
             entry.retention.released(Instant::now());
         }

@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::sync::Mutex;
 use std::time::Duration;
 
-use tidecast_wire::layout::Layout;
+use tidecast_wire::studio::CopyId;
 use tokio::sync::watch;
 use tokio::time::Instant;
 
@@ -26,8 +26,8 @@ pub enum Missing {
 /// The searches for blocks that have brought nothing so far.
 #[derive(Debug, Default)]
 pub(crate) struct Searches {
-    running: Mutex<HashMap<Layout, Search>>,
-    pub missing: watch::Sender<HashMap<Layout, Missing>>,
+    running: Mutex<HashMap<CopyId, Search>>,
+    pub missing: watch::Sender<HashMap<CopyId, Missing>>,
 }
 
 #[derive(Debug)]
@@ -38,30 +38,30 @@ struct Search {
 
 impl Searches {
     /// Takes in how one request for an object's blocks went.
-    pub fn note(&self, now: Instant, layout: Layout, fetched: Fetched) {
+    pub fn note(&self, now: Instant, id: CopyId, fetched: Fetched) {
         let all_lack = match fetched {
             Fetched::AllLack => true,
             Fetched::NoneGives => false,
-            Fetched::Blocks | Fetched::Nothing => return self.end(&layout),
+            Fetched::Blocks | Fetched::Nothing => return self.end(&id),
         };
         let mut running = lock(&self.running);
-        let search = running.entry(layout).or_insert(Search { began: now, all_lack_since: None });
+        let search = running.entry(id).or_insert(Search { began: now, all_lack_since: None });
         search.all_lack_since = all_lack.then(|| search.all_lack_since.unwrap_or(now));
         let why = match search.all_lack_since {
             Some(since) if now - since >= PATIENCE => Missing::Lost,
             _ if now - search.began >= PATIENCE => Missing::Unavailable,
             _ => return,
         };
-        if self.missing.send_if_modified(|missing| missing.insert(layout, why) != Some(why)) {
-            tracing::error!(object = %layout.object(), ?why, "no edge gives a block of this object");
+        if self.missing.send_if_modified(|missing| missing.insert(id, why) != Some(why)) {
+            tracing::error!(object = %id.layout.object(), ?why, "no edge gives a block of this object");
         }
     }
 
     /// Forgets an object's search, as when one of its blocks has arrived.
-    pub fn end(&self, layout: &Layout) {
+    pub fn end(&self, id: &CopyId) {
         let mut running = lock(&self.running);
-        if running.remove(layout).is_some() {
-            self.missing.send_if_modified(|missing| missing.remove(layout).is_some());
+        if running.remove(id).is_some() {
+            self.missing.send_if_modified(|missing| missing.remove(id).is_some());
         }
     }
 }
@@ -69,12 +69,14 @@ impl Searches {
 #[cfg(test)]
 mod tests {
     use tidecast_wire::ids::ObjectId;
+    use tidecast_wire::layout::Layout;
 
     use super::*;
 
     #[test]
     fn an_object_is_lost_only_once_every_edge_has_kept_saying_that_it_lacks_a_block() {
-        let (layout, start) = (Layout::new(ObjectId([1; 32]), 9, 14).unwrap(), Instant::now());
+        let (id, start) =
+            (CopyId::common(Layout::new(ObjectId([1; 32]), 9, 14).unwrap()), Instant::now());
         let searches = Searches::default();
         for (second, fetched, expected) in [
             (0, Fetched::NoneGives, None),
@@ -87,8 +89,8 @@ mod tests {
             (9007, Fetched::AllLack, None),
             (9010, Fetched::AllLack, Some(Missing::Lost)),
         ] {
-            searches.note(start + Duration::from_secs(second), layout, fetched);
-            assert_eq!(searches.missing.borrow().get(&layout).copied(), expected, "{second}");
+            searches.note(start + Duration::from_secs(second), id, fetched);
+            assert_eq!(searches.missing.borrow().get(&id).copied(), expected, "{second}");
         }
     }
 }

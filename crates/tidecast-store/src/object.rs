@@ -8,6 +8,7 @@ use tidecast_wire::code::{CodedRow, Coding, Generation, HashList, RowId};
 use tidecast_wire::ids::BlockIndex;
 use tidecast_wire::layout::Layout;
 use tidecast_wire::proof::ProvenBlock;
+use tidecast_wire::studio::{CopyId, StudioId};
 use tokio::sync::watch;
 
 use crate::damage::Damage;
@@ -22,6 +23,7 @@ use crate::{Error, ReadError, hashes, lock};
 #[derive(Debug)]
 pub struct StoredObject {
     layout: Layout,
+    studio: Option<StudioId>,
     coding: Coding,
     handle: Handle,
     pub(crate) holding: watch::Sender<Holding>,
@@ -121,8 +123,13 @@ impl StoredObject {
         self.is_whole() && self.damage.count() == 0
     }
 
-    pub(crate) fn open(disk: Arc<Disk>, layout: &Layout) -> Result<Self, Error> {
-        let ((files, whole), handle) = (disk.folder.open_copy(layout)?, Handle::default());
+    pub(crate) fn id(&self) -> CopyId {
+        CopyId { studio: self.studio, layout: self.layout }
+    }
+
+    pub(crate) fn open(disk: Arc<Disk>, id: &CopyId) -> Result<Self, Error> {
+        let layout = &id.layout;
+        let ((files, whole), handle) = (disk.folder.open_copy(id)?, Handle::default());
         let sealed = whole && files.precoded.is_sealed();
         disk.open_files.keep(&handle, files);
         let coding = Coding::new(layout);
@@ -131,6 +138,7 @@ impl StoredObject {
         let holding = watch::Sender::new(if whole { Holding::Whole } else { Holding::Partial(0) });
         Ok(Self {
             layout: *layout,
+            studio: id.studio,
             coding,
             handle,
             holding,
@@ -232,7 +240,7 @@ impl StoredObject {
         uncache(&files.source.data, layout.block_range(first).start..layout.block_range(last).end);
         (first..=last).for_each(|block| _ = self.is_mended(block));
         self.extend(first, last + 1);
-        self.disk.searches.end(&layout);
+        self.disk.searches.end(&self.id());
         Ok(())
     }
 
@@ -255,7 +263,8 @@ impl StoredObject {
 
     /// Syncs a copy that has all its blocks, and makes it whole.
     pub(crate) fn complete(&self) -> Result<(), Error> {
-        let completed = self.files().and_then(|files| self.disk.folder.complete(&files.source));
+        let completed =
+            self.files().and_then(|files| self.disk.folder.complete(&files.source, &self.id()));
         completed.map_err(|cause| self.fail(cause))?;
         self.holding.send_replace(Holding::Whole);
         Ok(())
@@ -263,12 +272,12 @@ impl StoredObject {
 
     /// Deletes the copy if it is partial, or with `whole_too`.
     pub(crate) fn delete(&self, whole_too: bool) -> io::Result<()> {
-        self.disk.searches.end(&self.layout);
+        self.disk.searches.end(&self.id());
         let open = self.disk.open_files.close(&self.handle);
         open.iter().try_for_each(|files| files.source.data.unlock())?;
-        self.disk.folder.remove_partial(&self.layout)?;
+        self.disk.folder.remove_partial(&self.id())?;
         if whole_too {
-            self.disk.folder.remove_whole(&self.layout)?;
+            self.disk.folder.remove_whole(&self.id())?;
         }
         open.iter().try_for_each(|files| files.release_if_deleted())
     }
@@ -276,7 +285,7 @@ impl StoredObject {
     /// A copy whose files are gone is given up, to be filled afresh.
     pub(crate) fn files(&self) -> io::Result<Arc<Files>> {
         let Disk { folder, open_files, .. } = &*self.disk;
-        open_files.get(&self.handle, || folder.reopen(&self.layout)).inspect_err(|cause| {
+        open_files.get(&self.handle, || folder.reopen(&self.id())).inspect_err(|cause| {
             if cause.kind() == io::ErrorKind::NotFound {
                 let cause = format!("its files under {} were deleted", folder.path.display());
                 self.holding.send_replace(Holding::Failed(cause));

@@ -69,7 +69,7 @@ impl OpenFiles {
     /// Takes a handle's files, which close with their last user.
     pub fn close(&self, handle: &Handle) -> Option<Arc<Files>> {
         let files = std::mem::take(&mut *lock(&handle.0)).upgrade()?;
-        lock(&self.0).retain(|open| open.source.layout != files.source.layout);
+        lock(&self.0).retain(|open| !Arc::ptr_eq(open, &files));
         Some(files)
     }
 }

@@ -17,6 +17,7 @@ use serde::{Deserialize, Serialize};
 use tidecast_fleet::{Fleet, Service, rpc};
 use tidecast_wire::ids::{BlockIndex, EdgeId};
 use tidecast_wire::layout::Layout;
+use tidecast_wire::studio::{CopyId, StudioId};
 use tokio::time::timeout;
 
 use crate::{Error, Store, StoredObject, blocking, transfer};
@@ -32,6 +33,9 @@ const PATIENCE: Duration = Duration::from_secs(2);
 struct Request {
     layout: Layout,
     blocks: Range<BlockIndex>,
+    /// Whose copy is meant. No other will do, or a hash would be enough to get another studio's file.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    studio: Option<StudioId>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -70,7 +74,8 @@ pub(crate) struct Peers {
 impl Peers {
     /// Stores as many of `blocks` as one peer gives.
     pub async fn fetch(&self, object: &Arc<StoredObject>, blocks: Range<BlockIndex>) -> Fetched {
-        let request = Request { layout: object.layout(), blocks: blocks.clone() };
+        let CopyId { studio, layout } = object.id();
+        let request = Request { layout, blocks: blocks.clone(), studio };
         // In this order, since an old catalogue may lack the very edge that has the block.
         let knows_every_edge = self.fleet.status().current;
         let edges: Vec<_> = self.fleet.catalogue().borrow().edges.keys().copied().collect();
@@ -134,14 +139,16 @@ impl Peers {
 }
 
 pub(crate) async fn serve(store: &Store, mut send: SendStream, mut receive: RecvStream) {
-    let Ok(Ok(Request { layout, blocks })) = timeout(PATIENCE, rpc::receive(&mut receive)).await
+    let Ok(Ok(Request { layout, blocks, studio })) =
+        timeout(PATIENCE, rpc::receive(&mut receive)).await
     else {
         return;
     };
-    let Some(object) = store.copy(&layout) else {
+    let id = CopyId { studio, layout };
+    let Some(object) = store.copy(&id) else {
         // A copy that is on the disk may have failed to open.
         let disk = store.0.disk.clone();
-        let is_absent = blocking(move || matches!(disk.folder.has_whole(&layout), Ok(false))).await;
+        let is_absent = blocking(move || matches!(disk.folder.has_whole(&id), Ok(false))).await;
         return decline(if is_absent { Answer::Lacks } else { Answer::CantRead }, &mut send).await;
     };
     // A copy that was cut short, or left partial, may have blocks that it has not counted in yet.

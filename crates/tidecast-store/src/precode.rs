@@ -129,6 +129,8 @@ mod tests {
     use tidecast_wire::layout::Layout;
     use tokio_util::task::AbortOnDropHandle;
 
+    use tidecast_wire::studio::CopyId;
+
     use super::*;
     use crate::store::Disk;
     use crate::{Wait, import, precoded_offset, precoded_path, scrub};
@@ -157,7 +159,7 @@ mod tests {
 
         fn open(&self) -> Arc<StoredObject> {
             let disk = Arc::new(Disk::open(self.root.path()).unwrap());
-            Arc::new(StoredObject::open(disk, &self.layout).unwrap())
+            Arc::new(StoredObject::open(disk, &CopyId::common(self.layout)).unwrap())
         }
 
         fn flip(&self, name: &str, offset: u64) {

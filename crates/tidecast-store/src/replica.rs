@@ -9,6 +9,7 @@ use tidecast_wire::block_set::BlockSet;
 use tidecast_wire::ids::{BlockIndex, EdgeId};
 use tidecast_wire::layout::Layout;
 use tidecast_wire::proof::ProvenBlock;
+use tidecast_wire::studio::CopyId;
 use tokio::sync::Semaphore;
 
 use crate::files::proof_offset;
@@ -35,13 +36,14 @@ impl Store {
 
     /// The objects of which it has any part.
     pub fn layouts(&self) -> Vec<Layout> {
-        self.entries().keys().copied().collect()
+        self.entries().keys().map(|id| id.layout).collect()
     }
 
     /// Opens a relay's copy of an object. A new one gets all its room at once.
     pub fn replica(&self, layout: &Layout) -> Result<Replica, Error> {
-        let held = self.copy(layout).is_none().then(|| BlockSet::empty(layout.blocks()));
-        let object = self.hold_now(layout)?.object.clone();
+        let id = &CopyId::common(*layout);
+        let held = self.copy(id).is_none().then(|| BlockSet::empty(layout.blocks()));
+        let object = self.hold_now(id)?.object.clone();
         Ok(Replica { store: self.clone(), object, held: held.into() })
     }
 
@@ -49,7 +51,7 @@ impl Store {
     pub fn delete_unopened(&self, kept: &[Layout]) -> Result<(), Error> {
         let (_reshaping, folder) = (lock(&self.0.reshaping), &self.0.disk.folder);
         let mut strays = folder.list()?;
-        strays.retain(|layout| !kept.contains(layout) && !self.entries().contains_key(layout));
+        strays.retain(|id| !kept.contains(&id.layout) && !self.entries().contains_key(id));
         let remove = |it| folder.remove_partial(it).and_then(|()| folder.remove_whole(it));
         // One that still can't be deleted keeps no other there.
         strays.iter().map(remove).fold(Ok(()), Result::and).map_err(Error::at(&folder.path))
@@ -58,7 +60,7 @@ impl Store {
     /// Deletes a relay's copy of an object.
     pub fn delete(&self, layout: &Layout) -> Result<(), Error> {
         let _reshaping = lock(&self.0.reshaping);
-        let Some(entry) = self.entries().remove(layout) else { return Ok(()) };
+        let Some(entry) = self.entries().remove(&CopyId::common(*layout)) else { return Ok(()) };
         entry.object.delete(true).map_err(Error::at(&self.0.disk.folder.path))
     }
 }

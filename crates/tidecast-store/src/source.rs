@@ -1,18 +1,18 @@
 //! The operator's file, as the first copy of an object.
 
 use std::fs::File;
-use std::io::{self, Seek};
+use std::io;
 use std::ops::Range;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use quinn::SendStream;
-use tidecast_wire::ids::{BlockIndex, Name};
+use tidecast_wire::ids::BlockIndex;
 use tidecast_wire::layout::Layout;
 
 use crate::files::{BlockFiles, prove};
-use crate::{Error, Possession, ReadError, index, possession, transfer};
+use crate::{Error, ReadError, index, transfer};
 
 /// A hashed file, whose proofs are in an unnamed temporary file.
 #[derive(Debug)]
@@ -70,17 +70,6 @@ impl SourceFile {
         self.files.layout
     }
 
-    /// Reads the file again, for the proof that whoever wants to list it as `name` has its bytes.
-    pub async fn possession(&self, name: &Name) -> Result<Possession, Error> {
-        let (files, mut hasher) = (self.files.clone(), possession::hasher(name));
-        let hashed = tokio::task::spawn_blocking(move || {
-            (&files.data).rewind()?;
-            io::Result::Ok(hasher.update_reader(&files.data)?.finalize())
-        });
-        let hash = hashed.await.expect("hashing does not panic").map_err(Error::at(&self.path))?;
-        self.check_unchanged().map(|()| Possession(hash.into()))
-    }
-
     /// Fails if the file has been written to since hashing began, even where it was already read.
     pub fn check_unchanged(&self) -> Result<(), Error> {
         let now = stamp(&self.files.data).map_err(Error::at(&self.path))?;
@@ -95,13 +84,6 @@ impl SourceFile {
         let (files, layout) = (self.files.clone(), self.layout());
         let read = move |block| prove(&layout, block, || files.read_block(block, Vec::new()));
         transfer::send(&layout, run, read, stream).await.map_err(|error| self.explain(error))
-    }
-
-    /// Its last block with the proof, or nothing if it is empty.
-    pub fn last_block(&self) -> Result<Vec<u8>, Error> {
-        let Some(last) = self.layout().blocks().checked_sub(1) else { return Ok(Vec::new()) };
-        let block = prove(&self.layout(), last, || self.files.read_block(last, Vec::new()));
-        block.map(|block| block.into_buffer()).map_err(|error| self.explain(error.into()))
     }
 
     fn explain(&self, error: Error) -> Error {

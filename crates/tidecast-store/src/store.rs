@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use tidecast_fleet::Fleet;
 use tidecast_trust::EdgeConfig;
 use tidecast_wire::ids::EdgeId;
-use tidecast_wire::layout::Layout;
+use tidecast_wire::studio::CopyId;
 use tokio::sync::{Notify, Semaphore, watch};
 
 use crate::files::stored_bytes;
@@ -38,7 +38,7 @@ pub(crate) struct Shared {
     pub data_dir: PathBuf,
     /// Whether other edges, and whoever imports, use the folder too.
     pub folder_is_shared: bool,
-    entries: Mutex<HashMap<Layout, Entry>>,
+    entries: Mutex<HashMap<CopyId, Entry>>,
     /// Held while a copy is created or removed, so that the two never interleave.
     pub reshaping: Mutex<()>,
     /// Wakes the upkeep.
@@ -125,10 +125,10 @@ impl Store {
             fill_slots: Semaphore::new(peers::FILL_SLOTS),
             scrubs: scrub::Routine::new(scrub_every),
         }));
-        for layout in store.0.disk.folder.list()? {
+        for id in store.0.disk.folder.list()? {
             // One unusable copy must not keep the edge from serving the others.
-            if let Err(error) = store.hold_now(&layout) {
-                tracing::error!(object = %layout.object(), %error, "can't open a stored object");
+            if let Err(error) = store.hold_now(&id) {
+                tracing::error!(object = %id.layout.object(), %error, "can't open a stored object");
             }
         }
         Ok(store)
@@ -137,8 +137,8 @@ impl Store {
     /// This edge's copy of an object, once it is whole.
     ///
     /// Don't keep it past the title's withdrawal: publishing it again makes a new copy.
-    pub fn object(&self, layout: &Layout) -> Option<Arc<StoredObject>> {
-        self.copy(layout).filter(|object| object.is_whole())
+    pub fn object(&self, id: &CopyId) -> Option<Arc<StoredObject>> {
+        self.copy(id).filter(|object| object.is_whole())
     }
 
     /// Fills missing objects, precodes them, heals rot, frees what is not published and watches
@@ -153,7 +153,7 @@ impl Store {
     }
 
     /// The objects of which this edge needs a block that no edge can give, as they change.
-    pub fn missing_objects(&self) -> watch::Receiver<HashMap<Layout, Missing>> {
+    pub fn missing_objects(&self) -> watch::Receiver<HashMap<CopyId, Missing>> {
         self.0.disk.searches.missing.subscribe()
     }
 
@@ -170,9 +170,9 @@ impl Store {
 
     /// Makes room for an object that is being published, fills it from any peer that has more of
     /// it, and keeps it while the [`Hold`] lives.
-    pub async fn hold(&self, layout: Layout) -> Result<Hold, Error> {
+    pub async fn hold(&self, id: CopyId) -> Result<Hold, Error> {
         let store = self.clone();
-        self.0.disk.turns.blocking(move || store.hold_now(&layout)).await
+        self.0.disk.turns.blocking(move || store.hold_now(&id)).await
     }
 
     /// Counts what the store has.
@@ -181,42 +181,42 @@ impl Store {
         let mended_generations = self.0.disk.mended_generations.load(Relaxed);
         let mut status =
             StoreStatus { healed_blocks, mended_generations, ..StoreStatus::default() };
-        for (layout, Entry { object, .. }) in self.entries().iter() {
+        for (id, Entry { object, .. }) in self.entries().iter() {
             status.whole_objects += u64::from(object.is_whole());
             status.partial_objects += u64::from(!object.is_whole());
-            status.stored_bytes += stored_bytes(layout);
+            status.stored_bytes += stored_bytes(&id.layout);
             status.damaged_blocks += object.damage.count();
         }
         status
     }
 
     /// The copy of an object, whole or not.
-    pub fn copy(&self, layout: &Layout) -> Option<Arc<StoredObject>> {
-        self.entries().get(layout).map(|entry| entry.object.clone())
+    pub fn copy(&self, id: &CopyId) -> Option<Arc<StoredObject>> {
+        self.entries().get(id).map(|entry| entry.object.clone())
     }
 
-    pub(crate) fn entries(&self) -> MutexGuard<'_, HashMap<Layout, Entry>> {
+    pub(crate) fn entries(&self) -> MutexGuard<'_, HashMap<CopyId, Entry>> {
         lock(&self.0.entries)
     }
 
-    pub(crate) fn hold_now(&self, layout: &Layout) -> Result<Hold, Error> {
+    pub(crate) fn hold_now(&self, id: &CopyId) -> Result<Hold, Error> {
         let _reshaping = lock(&self.0.reshaping);
-        let known = self.copy(layout).inspect(|object| object.reopen());
+        let known = self.copy(id).inspect(|object| object.reopen());
         // A publish gets a fresh try at a copy that has failed, without waiting for the upkeep.
-        let is_held = self.entries().get(layout).is_some_and(|entry| entry.holds > 0);
+        let is_held = self.entries().get(id).is_some_and(|entry| entry.holds > 0);
         let object = match known {
             Some(object) if is_held || !matches!(object.holding(), Holding::Failed(_)) => object,
             _ => {
-                let object = Arc::new(StoredObject::open(self.0.disk.clone(), layout)?);
+                let object = Arc::new(StoredObject::open(self.0.disk.clone(), id)?);
                 let retention = Retention::new(object.is_whole());
                 let entry = Entry { object: object.clone(), holds: 0, retention };
-                self.entries().insert(*layout, entry);
+                self.entries().insert(*id, entry);
                 object
             }
         };
-        self.entries().entry(*layout).and_modify(|entry| entry.holds += 1);
+        self.entries().entry(*id).and_modify(|entry| entry.holds += 1);
         // The publish is about to bring whatever is lost.
-        self.0.disk.searches.end(layout);
+        self.0.disk.searches.end(id);
         self.0.changed.notify_one();
         Ok(Hold { store: self.clone(), object })
     }

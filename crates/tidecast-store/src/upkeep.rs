@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use tidecast_fleet::Fleet;
 use tidecast_wire::ids::ObjectId;
-use tidecast_wire::layout::Layout;
+use tidecast_wire::studio::{CopyId, StudioId};
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep};
 use tokio_util::task::AbortOnDropHandle;
@@ -47,18 +47,18 @@ struct Upkeep {
     peers: Peers,
     /// For filling, healing, scrubbing and precoding.
     turns: Arc<[Semaphore; 4]>,
-    tasks: HashMap<Layout, (Arc<StoredObject>, AbortOnDropHandle<()>)>,
+    tasks: HashMap<CopyId, (Arc<StoredObject>, AbortOnDropHandle<()>)>,
     /// The objects that the disk would not take: why, and when to try again.
-    failed: HashMap<Layout, (String, Instant)>,
+    failed: HashMap<CopyId, (String, Instant)>,
 }
 
 /// What the fleet needs of this edge's store at one moment.
 struct Needs {
     /// What it must have a copy of.
-    listed: HashSet<Layout>,
+    listed: HashSet<CopyId>,
     /// What it must keep a whole copy of. One that only votes now may have the last.
-    wanted: HashSet<ObjectId>,
-    withdrawn: HashSet<Layout>,
+    wanted: HashSet<(Option<StudioId>, ObjectId)>,
+    withdrawn: HashSet<CopyId>,
     is_complete: bool,
 }
 
@@ -67,55 +67,54 @@ impl Needs {
         let (outlook, status) = (fleet.outlook(), fleet.status());
         let keeps_titles =
             !status.only_votes || fleet.catalogue().borrow().edges.contains_key(&status.edge);
-        let wanted = || outlook.wanted().map(|(_, title)| title.layout.stored());
+        let wanted = || outlook.wanted().map(|(_, title)| title.copy().stored());
         Self {
             listed: wanted().filter(|_| keeps_titles).collect(),
-            wanted: wanted().map(|layout| layout.object()).collect(),
-            withdrawn: outlook.withdrawn().map(|title| title.layout.stored()).collect(),
+            wanted: wanted().map(|id| (id.studio, id.layout.object())).collect(),
+            withdrawn: outlook.withdrawn().map(|title| title.copy().stored()).collect(),
             is_complete: outlook.is_complete,
         }
     }
 
-    fn listing(&self, layout: &Layout) -> Listing {
+    fn listing(&self, id: &CopyId) -> Listing {
         match () {
-            () if self.listed.contains(layout) => Listing::Listed,
-            () if self.wanted.contains(&layout.object()) => Listing::InDoubt,
-            () if self.withdrawn.contains(layout) => Listing::Withdrawn,
+            () if self.listed.contains(id) => Listing::Listed,
+            () if self.wanted.contains(&(id.studio, id.layout.object())) => Listing::InDoubt,
+            () if self.withdrawn.contains(id) => Listing::Withdrawn,
             () => Listing::Absent,
         }
     }
 
     /// The same, if that can be trusted.
-    fn verdict(&self, layout: &Layout) -> Option<Listing> {
-        self.is_complete.then(|| self.listing(layout))
+    fn verdict(&self, id: &CopyId) -> Option<Listing> {
+        self.is_complete.then(|| self.listing(id))
     }
 }
 
 impl Upkeep {
     async fn step(&mut self, needs: &Needs) {
         let listed = &needs.listed;
-        for layout in listed {
-            if self.store.copy(layout).is_none()
-                && self.failed.get(layout).is_none_or(|(_, retry_at)| *retry_at <= Instant::now())
-                && let Err(error) = self.store.hold(*layout).await
+        for id in listed {
+            if self.store.copy(id).is_none()
+                && self.failed.get(id).is_none_or(|(_, retry_at)| *retry_at <= Instant::now())
+                && let Err(error) = self.store.hold(*id).await
             {
-                self.give_up_for_now(layout, &error.to_string());
+                self.give_up_for_now(id, &error.to_string());
             }
         }
 
         let mut spent = Vec::new();
-        for (layout, entry) in self.store.entries().iter_mut() {
-            let listing = needs.listing(layout);
+        for (id, entry) in self.store.entries().iter_mut() {
+            let listing = needs.listing(id);
             entry.retention.review(listing);
-            if is_spent(entry, needs.verdict(layout)) {
+            if is_spent(entry, needs.verdict(id)) {
                 spent.push(entry.object.clone());
             } else if listing == Listing::Listed || entry.holds > 0 {
-                let tended = self.tasks.get(layout).map(|(object, _)| object);
+                let tended = self.tasks.get(id).map(|(object, _)| object);
                 if !tended.is_some_and(|object| Arc::ptr_eq(object, &entry.object)) {
                     let (store, object) = (self.store.clone(), entry.object.clone());
                     let task = tend(store, object.clone(), self.peers.clone(), self.turns.clone());
-                    self.tasks
-                        .insert(*layout, (object, AbortOnDropHandle::new(tokio::spawn(task))));
+                    self.tasks.insert(*id, (object, AbortOnDropHandle::new(tokio::spawn(task))));
                 }
             }
         }
@@ -129,8 +128,8 @@ impl Upkeep {
             }
         }
 
-        let is_growing = |layout| self.store.copy(&layout).is_some_and(|c| c.held_blocks() > 0);
-        self.failed.retain(|layout, _| listed.contains(layout) && !is_growing(*layout));
+        let is_growing = |id| self.store.copy(&id).is_some_and(|c| c.held_blocks() > 0);
+        self.failed.retain(|id, _| listed.contains(id) && !is_growing(*id));
         let not_precoded =
             self.tasks.values().filter_map(|(object, _)| match &*lock(&object.precoding) {
                 Precoding::Failed(cause) => Some(cause.clone()),
@@ -142,22 +141,21 @@ impl Upkeep {
     }
 
     async fn free(&mut self, object: Arc<StoredObject>) {
-        let (store, fleet, layout) =
-            (self.store.clone(), self.peers.fleet.clone(), object.layout());
+        let (store, fleet, id) = (self.store.clone(), self.peers.fleet.clone(), object.id());
         if let Holding::Failed(reason) = object.holding() {
-            self.give_up_for_now(&layout, &reason);
+            self.give_up_for_now(&id, &reason);
         }
-        self.tasks.remove(&layout);
-        let verdict = move || Needs::of(&fleet).verdict(&layout);
+        self.tasks.remove(&id);
+        let verdict = move || Needs::of(&fleet).verdict(&id);
         let removed = blocking(move || delete_if_spent(&store, &object, verdict));
         if let Err(error) = removed.await {
-            tracing::error!(object = %layout.object(), %error, "can't free an object");
+            tracing::error!(object = %id.layout.object(), %error, "can't free an object");
         }
     }
 
-    fn give_up_for_now(&mut self, layout: &Layout, reason: &str) {
-        tracing::error!(object = %layout.object(), reason, "can't store an object");
-        self.failed.insert(*layout, (reason.to_owned(), Instant::now() + RETRY));
+    fn give_up_for_now(&mut self, id: &CopyId, reason: &str) {
+        tracing::error!(object = %id.layout.object(), reason, "can't store an object");
+        self.failed.insert(*id, (reason.to_owned(), Instant::now() + RETRY));
     }
 }
 
@@ -168,14 +166,14 @@ fn delete_if_spent(
     verdict: impl FnOnce() -> Option<Listing>,
 ) -> std::io::Result<()> {
     let _reshaping = lock(&store.0.reshaping);
-    let (verdict, layout, mut entries) = (verdict(), object.layout(), store.entries());
+    let (verdict, id, mut entries) = (verdict(), object.id(), store.entries());
     let is_same = |entry: &&Entry| Arc::ptr_eq(&entry.object, object);
-    if entries.get(&layout).filter(is_same).is_none_or(|entry| !is_spent(entry, verdict)) {
+    if entries.get(&id).filter(is_same).is_none_or(|entry| !is_spent(entry, verdict)) {
         return Ok(());
     }
-    entries.remove(&layout);
+    entries.remove(&id);
     drop(entries);
-    tracing::info!(object = %layout.object(), "letting go of an object");
+    tracing::info!(object = %id.layout.object(), "letting go of an object");
     // An unpublished object in a shared folder may be an import that awaits its publish, and what is left of a whole
     // copy that has failed is the start of the next.
     let may_be_of_use = store.0.folder_is_shared || matches!(object.holding(), Holding::Failed(_));
@@ -206,14 +204,16 @@ async fn tend(store: Store, object: Arc<StoredObject>, peers: Peers, turns: Arc<
 
 #[cfg(test)]
 mod tests {
+    use tidecast_wire::layout::Layout;
+
     use super::*;
 
     #[tokio::test(start_paused = true)]
     async fn a_copy_goes_by_what_the_fleet_needs_when_its_turn_comes() {
         let folder = tempfile::tempdir().unwrap();
         let store = Store::of_relay(folder.path(), None).unwrap();
-        let layout = Layout::new(ObjectId([1; 32]), 1 << 20, 16).unwrap();
-        let object = store.hold_now(&layout).unwrap().object.clone();
+        let id = CopyId::common(Layout::new(ObjectId([1; 32]), 1 << 20, 16).unwrap());
+        let object = store.hold_now(&id).unwrap().object.clone();
         sleep(Duration::from_secs(60)).await;
         for (listing, stays) in [(Listing::Listed, true), (Listing::Withdrawn, false)] {
             let verdict = || {
@@ -221,7 +221,7 @@ mod tests {
                 Some(listing)
             };
             delete_if_spent(&store, &object, verdict).unwrap();
-            assert_eq!(store.copy(&layout).is_some(), stays);
+            assert_eq!(store.copy(&id).is_some(), stays);
         }
     }
 }

@@ -4,6 +4,7 @@ use std::fs::{self, File};
 use std::io::{self, Write};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
+use tidecast_wire::studio::CopyId;
 
 use rand::rngs::StdRng;
 use rand::{RngCore, SeedableRng};
@@ -90,7 +91,7 @@ fn every_shape_of_tree_gives_the_blake3_hash_and_proves_every_block() {
         let bytes = random(length);
         let layout = disk.import(&bytes);
         assert_eq!(layout.object().0, *blake3::hash(&bytes).as_bytes(), "{length} bytes");
-        let object = disk.store().object(&layout).unwrap();
+        let object = disk.store().object(&CopyId::common(layout)).unwrap();
         let mut buffer = vec![0xff; 3 * BLOCK];
         for (index, expected) in (0..).zip(bytes.chunks(BLOCK)) {
             let block = object.read(index, buffer).unwrap();
@@ -106,7 +107,7 @@ fn a_flipped_bit_in_either_file_costs_exactly_one_block() {
     let disk = Disk::new();
     let layout = disk.import(&random(300 * BLOCK));
     let store = disk.store();
-    let object = store.object(&layout).unwrap();
+    let object = store.object(&CopyId::common(layout)).unwrap();
     // The last byte of a proof is in the node next to the root, on which half the object rests.
     for (name, offset) in [("data", 7 * BLOCK + 5), ("proofs", 21 * layout.proof_len() - 1)] {
         let (file, mut byte) = (disk.file(name), [0]);
@@ -123,7 +124,7 @@ fn the_hash_list_comes_from_the_proofs_despite_rot_in_one_of_them() {
     for length in [0, 9, 16 * BLOCK, 16 * BLOCK + 1, 37 * BLOCK, 64 * BLOCK, 100 * BLOCK - 1] {
         let (disk, bytes) = (Disk::new(), random(length));
         let layout = disk.import(&bytes);
-        let read = || disk.store().object(&layout).unwrap().read_hashes().unwrap();
+        let read = || disk.store().object(&CopyId::common(layout)).unwrap().read_hashes().unwrap();
         assert_eq!(*read(), HashList::of(&layout, &bytes).unwrap(), "{length} bytes");
         disk.file("proofs").write_all_at(&vec![1; layout.proof_len()], 0).unwrap();
         assert_eq!(*read(), HashList::of(&layout, &bytes).unwrap(), "{length} bytes");
@@ -134,11 +135,11 @@ fn the_hash_list_comes_from_the_proofs_despite_rot_in_one_of_them() {
 fn a_copy_cut_short_is_not_whole_after_a_restart() {
     let disk = Disk::new();
     let layout = disk.import(&random(9 * BLOCK));
-    let object = disk.store().object(&layout).unwrap();
+    let object = disk.store().object(&CopyId::common(layout)).unwrap();
     disk.file("data").set_len(BLOCK as u64).unwrap();
     assert!(matches!(object.read(1, Vec::new()), Err(ReadError::Disk(1, _))));
     let store = disk.store();
-    assert!(store.object(&layout).is_none());
+    assert!(store.object(&CopyId::common(layout)).is_none());
     assert_eq!(store.status().partial_objects, 1);
 }
 
@@ -183,7 +184,7 @@ fn open_files_do_not_grow_with_the_number_of_objects() {
     let layouts: Vec<_> = (1..=300).map(|length| disk.import(&random(length))).collect();
     let store = disk.store();
     for layout in layouts.iter().chain(&layouts) {
-        let block = store.object(layout).unwrap().read(0, Vec::new()).unwrap();
+        let block = store.object(&CopyId::common(*layout)).unwrap().read(0, Vec::new()).unwrap();
         assert_eq!(block.data(), random(layout.length() as usize));
     }
     let open = fs::read_dir("/proc/self/fd").unwrap().flat_map(|fd| fd?.path().read_link());

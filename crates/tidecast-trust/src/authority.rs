@@ -12,6 +12,7 @@ use rcgen::{
     RevokedCertParams, SanType, date_time_ymd,
 };
 use tidecast_wire::serials::Age;
+use tidecast_wire::studio::StudioId;
 use time::OffsetDateTime;
 use zeroize::Zeroizing;
 
@@ -19,6 +20,15 @@ use crate::key_file::{create_key, generate_key, load_key};
 use crate::{Authority, Error, FLEET_SERVER_NAME, KeyAndCertificate, Role, Serial};
 
 const NAME: &str = "authority";
+
+/// What a new certificate says besides its holder and its role.
+#[derive(Default)]
+pub(crate) struct Terms {
+    pub age: Age,
+    /// With none, it never expires.
+    pub end: Option<OffsetDateTime>,
+    pub studio_id: Option<StudioId>,
+}
 
 /// The authority's private key.
 pub(crate) struct Signer(Issuer<'static, KeyPair>);
@@ -50,9 +60,12 @@ impl Signer {
         &self,
         holder: &str,
         role: Option<Role>,
-        (age, end): (Age, Option<OffsetDateTime>),
+        Terms { age, end, studio_id }: Terms,
     ) -> Result<KeyAndCertificate, Error> {
         let mut params = params_named(holder, age);
+        if let Some(id) = studio_id {
+            params.distinguished_name.push(DnType::OrganizationalUnitName, id.to_string());
+        }
         params.use_authority_key_identifier_extension = true;
         params.not_after = end.map_or(never(), |end| end.min(never()));
         let name = role.map_or(holder.to_owned(), Role::name);

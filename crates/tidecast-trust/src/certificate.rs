@@ -7,6 +7,7 @@ use std::time::{Duration, SystemTime};
 use rustls::pki_types::CertificateDer;
 use serde::{Deserialize, Serialize};
 use tidecast_wire::serials::Age;
+use tidecast_wire::studio::{Studio, StudioId};
 use time::OffsetDateTime;
 
 use crate::{Role, role_of};
@@ -25,13 +26,21 @@ pub struct Certificate {
     pub serial: Serial,
     /// The last second since 1970 in which it is good.
     pub expires: u64,
+    /// Its organisational unit, if it is a studio's from version 0.7 or later.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub studio_id: Option<StudioId>,
 }
 
 impl Certificate {
     /// Reads a certificate. `None` if it is not one that the fleet's authority would make.
     pub fn from_der(der: &CertificateDer<'_>) -> Option<Self> {
         let (_, parsed) = x509_parser::parse_x509_certificate(der).ok()?;
+        let studio_id = match parsed.subject().iter_organizational_unit().next() {
+            Some(unit) => Some(unit.as_str().ok()?.parse().ok()?),
+            None => None,
+        };
         let certificate = Self {
+            studio_id,
             holder: parsed.subject().iter_common_name().next()?.as_str().ok()?.to_owned(),
             serial: Serial(parsed.serial.to_bytes_be()),
             expires: parsed.validity().not_after.timestamp().try_into().ok()?,
@@ -44,10 +53,19 @@ impl Certificate {
         Role::of_holder(&self.holder)
     }
 
+    /// The studio that holds it, if one does.
+    pub fn studio(&self) -> Option<Studio> {
+        let (_, name) =
+            self.holder.split_once('-').filter(|_| self.role() == Some(Role::Studio))?;
+        Some(match self.studio_id {
+            Some(id) => Studio { name: name.into(), id },
+            None => Studio::without_id(name),
+        })
+    }
+
     /// What the titles and branches that it covers start with: `NAME-` for a studio, and otherwise nothing.
     pub fn prefix(&self) -> String {
-        let name = self.holder.split_once('-').map_or("", |(_, name)| name);
-        if self.role() == Some(Role::Studio) { format!("{name}-") } else { String::new() }
+        self.studio().as_ref().map(Studio::prefix).unwrap_or_default()
     }
 
     /// How long it lasts from `now`, or `None` if it has expired.

@@ -102,7 +102,7 @@ impl Revocations {
     }
 
     /// The generation that a new certificate of this holder's must have.
-    pub(crate) fn generation_of(&self, holder: &str) -> u32 {
+    pub fn generation_of(&self, holder: &str) -> u32 {
         self.serials.generation_of(holder)
     }
 

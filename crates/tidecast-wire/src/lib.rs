@@ -30,6 +30,7 @@ pub mod relay;
 pub mod schedule;
 pub mod secret;
 pub mod serials;
+pub mod studio;
 pub mod sweep;
 pub mod tagged;
 pub mod tesla;

@@ -45,6 +45,11 @@ pub struct Bearer {
 }
 
 impl Bearer {
+    /// Whether its holder is a studio.
+    pub fn is_studio(&self) -> bool {
+        self.holder.starts_with(crate::studio::HOLDER_PREFIX)
+    }
+
     /// Refuses a certificate that is revoked. Its holder may have a newer one, and get another pass.
     pub fn check(&self, catalogue: &Catalogue) -> Result<(), Refusal> {
         let is_revoked = catalogue.revoked_serials.covers(&self.holder, &self.serial);

@@ -10,10 +10,11 @@ use clap::{ArgGroup, Args, Subcommand};
 use serde::Serialize;
 use tidecast_edge::admin::{self, Client, Step};
 use tidecast_trust::units::Span;
-use tidecast_trust::{CERTIFICATE_LIFE, Certificate, FleetDir, Role, Serial};
+use tidecast_trust::{CERTIFICATE_LIFE, Certificate, FleetDir, KeyAndCertificate, Role, Serial};
 use tidecast_wire::ids::EdgeId;
 
-use crate::{FleetOption, note, plain_name, print_json, print_table, say, studios};
+use crate::studio_names::StudioNames;
+use crate::{FleetOption, note, plain_name, print_json, print_table, say};
 
 const UNINFORMED: &str = "neither most edges nor the archive answer this folder, so a new certificate \
     may be revoked already";
@@ -77,7 +78,7 @@ pub struct IssueAdmin {
 pub struct IssueStudio {
     #[command(flatten)]
     issue: IssueAdmin,
-    /// The names in use that start with the same word are no other studio's
+    /// The names in use that start with the same word, and any studio with this name, are this studio's
     #[arg(long)]
     no_other_studio: bool,
 }
@@ -133,7 +134,9 @@ impl Certificates {
         match self {
             Self::List { fleet, json } => list(&fleet.client()?.informed_folder(), json),
             Self::Renew(renew) => renew.run(),
-            Self::IssueAdmin(issue) => issue.run(Role::Admin, |_| Ok(())),
+            Self::IssueAdmin(issue) => issue.run(Role::Admin, |fleet, holder, life| {
+                Ok(fleet.issue_admin(holder, &issue.dir, life)?)
+            }),
             Self::IssueStudio(issue) => issue.run(),
             Self::Revoke(revoke) => revoke.run(),
         }
@@ -261,27 +264,33 @@ fn report_renewal(certificate: Option<Certificate>) -> Result<()> {
 
 impl IssueStudio {
     fn run(self) -> Result<()> {
-        let prefix = format!("{}-", self.issue.name);
-        self.issue.run(Role::Studio, |fleet| {
-            studios::check_prefix(fleet, &prefix)?;
-            if self.no_other_studio { Ok(()) } else { studios::check_unowned_names(fleet, &prefix) }
+        let IssueAdmin { name, dir, .. } = &self.issue;
+        self.issue.run(Role::Studio, |fleet, _, life| {
+            let names = StudioNames::of(fleet).context("can't tell which names are in use")?;
+            let studio = names.choose(name, dir, self.no_other_studio)?;
+            let issued = fleet.issue_studio(&studio, dir, life)?;
+            names.record(&studio).map(|()| issued)
         })
     }
 }
 
 impl IssueAdmin {
-    fn run(self, role: Role, check: impl FnOnce(&FleetDir) -> Result<()>) -> Result<()> {
+    /// `issue` gets the folder, the holder and the certificate's life.
+    fn run(
+        &self,
+        role: Role,
+        issue: impl FnOnce(&FleetDir, &str, Duration) -> Result<KeyAndCertificate>,
+    ) -> Result<()> {
         let ((mut fleet, _lock), holder) =
             (self.fleet.open_with_edges()?, format!("{}-{}", role.name(), self.name));
         admin::hear_archive(&mut fleet)
             .with_context(|| format!("nothing was issued, as {UNINFORMED}"))?;
-        check(&fleet)?;
         ensure!(
             fleet.may_issue_into(&holder, &self.dir),
             "{} is neither empty nor the folder of {holder} in this fleet",
             self.dir.display()
         );
-        report_renewal(fleet.issue_admin(&holder, &self.dir, self.life.checked()?)?.certificate())
+        report_renewal(issue(&fleet, &holder, self.life.checked()?)?.certificate())
     }
 }
 

@@ -39,6 +39,7 @@ mod secrets;
 mod source;
 mod status;
 mod stray_keys;
+mod studio_names;
 mod studios;
 mod titles;
 mod token;

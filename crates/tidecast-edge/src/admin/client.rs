@@ -18,6 +18,7 @@ use tidecast_wire::ids::{EdgeId, Name, ObjectId};
 use tidecast_wire::layout::Layout;
 use tidecast_wire::network_map::NetworkMap;
 use tidecast_wire::product::Product;
+use tidecast_wire::studio::{Studio, StudioId};
 use tidecast_wire::token::{Fingerprint, TokenKey, TokenKeys};
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::Mutex;
@@ -29,7 +30,7 @@ use super::link::{
 use super::maintenance::Locks;
 use super::protocol::{
     Branches, Detail, Done, Failure, Given, Head, Network, Passed, Prepared, Recognised, Report,
-    Request, TimeOfDay, Titles, TrustedKeys,
+    Request, Studios, TimeOfDay, Titles, TrustedKeys,
 };
 use super::roster::Roster;
 use super::{
@@ -389,6 +390,20 @@ impl Client {
     /// Whether its certificate is a studio's, which sees only its own titles and branches.
     pub fn is_studio(&self) -> bool {
         publish::is_studio(&self.fleet)
+    }
+
+    /// The history's studios, or `None` if it can hold none until the fleet's upgrade has ended. Only admins may ask.
+    pub fn studios(&self) -> Result<Option<Vec<Studio>>, Error> {
+        let mut reports = self.brief_status().edges.into_iter().filter_map(|edge| edge.report);
+        if reports.all(|report| report.fleet.format < Format::V0_7) {
+            return Ok(None);
+        }
+        self.ask(Request::Studios {}).map(|Studios { studios }| Some(studios))
+    }
+
+    /// Gives a studio its names, which any that it comes `in_place_of` lose.
+    pub fn add_studio(&self, studio: Studio, in_place_of: Vec<StudioId>) -> Result<(), Error> {
+        self.change(Request::AddStudio { stamp: self.stamp()?, studio, in_place_of })
     }
 
     /// The branches, each with the moves whose times have come among its builds.

@@ -28,7 +28,7 @@ pub async fn watch_disk(fleet: Fleet, store: Store, stats: Arc<Stats>) {
         let titles = |why| {
             let live = catalogue.titles.iter().filter(|(_, title)| !title.withdrawn);
             let missing =
-                live.filter(|(_, title)| objects.get(&title.layout.stored()) == Some(&why));
+                live.filter(|(_, title)| objects.get(&title.copy().stored()) == Some(&why));
             missing.map(|(name, _)| name.clone()).collect()
         };
         faults.set_lost_titles(titles(Missing::Lost));

@@ -8,10 +8,9 @@ use futures_util::future::join_all;
 use tidecast_archive::{Store, probe};
 use tidecast_fleet::{
     Archive, ArchiveError, ArchiveId, Chain, Edge, Format, Genesis, LocalCopy, Members, Place,
-    with_deadlines,
+    State, with_deadlines,
 };
 use tidecast_trust::{ArchiveAddress, ArchiveKey, Credentials, EdgeConfig, FleetDir};
-use tidecast_wire::ids::Name;
 use tokio::runtime::Builder;
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep, timeout};
@@ -57,10 +56,9 @@ pub fn hear_archive(fleet: &mut FleetDir) -> Result<(), Error> {
     Ok(())
 }
 
-/// The names of the titles and branches that the archive has.
-pub fn archived_names(fleet: &FleetDir) -> Result<Vec<Name>, Error> {
-    let catalogue = archived(fleet)?.state().catalogue.clone();
-    Ok(catalogue.titles.keys().chain(catalogue.branches.keys()).cloned().collect())
+/// What the history in the archive adds up to.
+pub fn archived_state(fleet: &FleetDir) -> Result<State, Error> {
+    Ok(archived(fleet)?.state().clone())
 }
 
 fn archived(fleet: &FleetDir) -> Result<Chain, Error> {

@@ -25,7 +25,7 @@ use std::time::Duration;
 pub use client::{BATCH, Ban, Client};
 pub use disk_faults::watch_disk;
 pub use history::{
-    HISTORY_WAIT, archived_names, check_archive_of, check_certificate, hear_archive,
+    HISTORY_WAIT, archived_state, check_archive_of, check_certificate, hear_archive,
 };
 pub use maintenance::Step;
 pub(crate) use protocol::WORST_LINKS;

@@ -13,13 +13,13 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidecast_archive::Location;
 use tidecast_fleet::{ArchiveId, Edge, Edit, Format, Members, Place, Position, RestOfList, Stamp};
-use tidecast_store::Possession;
 use tidecast_trust::KeyAndCertificate;
 use tidecast_wire::catalogue::{Branch, Move};
 use tidecast_wire::ids::{BlockIndex, ConsoleId, EdgeId, Name, ObjectId};
 use tidecast_wire::layout::Layout;
 use tidecast_wire::network_map::NetworkMap;
 use tidecast_wire::product::Product;
+use tidecast_wire::studio::{Studio, StudioId};
 use tidecast_wire::token::{Fingerprint, TokenKey, TokenKeys};
 
 use super::finished::Finished;
@@ -98,16 +98,29 @@ pub(super) enum Request {
     GiveProduct { stamp: Stamp, names: Vec<Name>, product: Product },
     /// [`Passed`]. Passes with the same `serial` have the same identity.
     Pass { serial: u32 },
+    /// [`Studios`], with those that wait for the archive.
+    Studios {},
+    /// [`Done`].
+    AddStudio { stamp: Stamp, studio: Studio, in_place_of: Vec<StudioId> },
     /// [`Prepared`].
     Prepare { name: Name, length: u64, channels: Option<u32> },
     /// `CopyState`, again at each change. The edge fills or checks the object, and keeps it until
-    /// the stream ends or the log lists the name. A studio may list it only while a hold with a true `proof` is open.
-    Hold { name: Name, layout: Layout, proof: Option<Evidence> },
+    /// the stream ends or the log lists the name. The name and the caller say whose copy that is.
+    Hold { name: Name, layout: Layout },
     /// [`Done`], once these runs of blocks, which follow the call, are written. The caller
     /// first gets [`Queued`] until it may send them.
-    Upload { layout: Layout, runs: Vec<Range<BlockIndex>> },
+    Upload {
+        #[serde(default)]
+        name: Option<Name>,
+        layout: Layout,
+        runs: Vec<Range<BlockIndex>>,
+    },
     /// [`Done`], if the edge has the whole object. It then keeps it for long enough to be listed.
-    Keep { layout: Layout },
+    Keep {
+        #[serde(default)]
+        name: Option<Name>,
+        layout: Layout,
+    },
     /// [`Listed`].
     Publish {
         stamp: Stamp,
@@ -219,6 +232,7 @@ impl Request {
                 | Self::SetBranch { .. }
                 | Self::GiveProduct { .. }
                 | Self::Pass { .. }
+                | Self::Studios {}
                 | Self::Network { .. }
                 | Self::TokenKeys { .. }
                 | Self::IsByTokenKey { .. }
@@ -379,13 +393,9 @@ pub(super) struct Recognised {
     pub is_trusted: bool,
 }
 
-/// How a studio shows that it has an object's bytes.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(super) struct Evidence {
-    /// The last block with its proof. An edge checks it without a copy, before it says anything of one.
-    pub last_block: Bytes,
-    /// An edge checks this by its copy, before it lists the object.
-    pub whole: Possession,
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) struct Studios {
+    pub studios: Vec<Studio>,
 }
 
 /// What a publish needs to know before it reads the file.

@@ -18,7 +18,7 @@ use tidecast_wire::layout::Layout;
 use tokio::time::timeout;
 
 use super::link::ask_fleet;
-use super::protocol::{BuildIndex, Evidence, Listed, Prepared, PublishOptions, Request};
+use super::protocol::{BuildIndex, Listed, Prepared, PublishOptions, Request};
 use super::spread::{Spread, is_kept};
 use super::{Error, TitleStatus};
 
@@ -153,21 +153,14 @@ impl Publish {
         progress: &mut dyn FnMut(Progress),
     ) -> Result<Published, Error> {
         self.check_name(|existing| existing.object == layout.object().to_string())?;
-        let proof = match source.filter(|_| is_studio(&self.fleet)) {
-            Some(source) => Some(Evidence {
-                whole: source.possession(&self.name).await?,
-                last_block: source.last_block()?.into(),
-            }),
-            None => None,
-        };
         // The edges keep the object while `spread` lives, which is until the log has answered.
-        let start = |edges| Spread::start(&self.fleet, &self.name, layout, proof.as_ref(), edges);
+        let start = |edges| Spread::start(&self.fleet, &self.name, layout, edges);
         let mut spread = start(&self.prepared.edges);
         let mut held_by = spread.to_majority(source, progress).await?;
         source.map_or(Ok(()), SourceFile::check_unchanged)?;
         let (stage, total_bytes) = (Stage::Listing, layout.length());
         progress(Progress { stage, done_bytes: total_bytes, total_bytes });
-        if !is_kept(&self.fleet, layout, &self.prepared.edges).await {
+        if !is_kept(&self.fleet, &self.name, layout, &self.prepared.edges).await {
             spread = start(&self.prepared.edges);
             held_by = spread.to_majority(source, progress).await?;
         }
@@ -181,7 +174,7 @@ impl Publish {
         let Listed { title, edges } = ask_fleet(&self.fleet, &request).await?;
         let title = as_asked(title, self.options)?;
         // The edges may have changed meanwhile, or the command may have been paused again.
-        if edges != self.prepared.edges || !is_kept(&self.fleet, layout, &edges).await {
+        if edges != self.prepared.edges || !is_kept(&self.fleet, &self.name, layout, &edges).await {
             spread = start(&edges);
             held_by = spread.to_majority(source, progress).await.map_err(|error| match error {
                 Error::NotStored { edges, .. } => Error::Refused(format!(

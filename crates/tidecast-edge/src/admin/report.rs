@@ -129,7 +129,7 @@ impl EdgeReport {
         let (status, catalogue) = (fleet.status(), fleet.catalogue().borrow().clone());
         let outlook = fleet.outlook();
         let titles_lacking = (outlook.wanted().filter(|_| !status.only_votes))
-            .map(|(_, title)| store.object(&title.layout.stored()))
+            .map(|(_, title)| store.object(&title.copy().stored()))
             .filter(|copy| !copy.as_ref().is_some_and(|copy| copy.is_precoded()))
             .count();
         let faults = stats.faults.causes();
@@ -248,7 +248,7 @@ impl TitleStatus {
         let is_readable = store.disk_health().failing.is_none();
         let titles = titles.map(|(name, title)| {
             // No edge fetches from one that only votes, so what that has kept is no copy.
-            let copy = store.object(&title.layout.stored()).filter(|_| !only_votes);
+            let copy = store.object(&title.copy().stored()).filter(|_| !only_votes);
             Self {
                 consoles: stats.downloads(title.id()),
                 completed: outcomes.titles.get(name).copied().unwrap_or(0),
@@ -261,7 +261,7 @@ impl TitleStatus {
                     .map(|_| edge)
                     .collect(),
                 lost: !title.withdrawn
-                    && missing.get(&title.layout.stored()) == Some(&Missing::Lost),
+                    && missing.get(&title.copy().stored()) == Some(&Missing::Lost),
                 ..Self::new(name.clone(), title)
             }
         });

@@ -20,7 +20,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::link::{EDGE_WAIT, FLEET_WAIT, Link, RETRY, answer, ask_edge};
-use super::protocol::{Answer, Done, Evidence, Failure, Queued, Request};
+use super::protocol::{Answer, Done, Failure, Queued, Request};
 use super::{Error, Progress, Stage, majority};
 
 /// If the edges pass nothing on for this long, the file is sent to another of them.
@@ -31,26 +31,21 @@ type Runs = Vec<Range<BlockIndex>>;
 /// An object that the edges are holding. Dropping this lets them free it, unless it is listed.
 pub(super) struct Spread<'a> {
     fleet: &'a FleetDir,
+    name: &'a Name,
     copies: watch::Sender<Copies>,
     _holds: JoinSet<()>,
 }
 
 impl<'a> Spread<'a> {
-    pub fn start(
-        fleet: &'a FleetDir,
-        name: &Name,
-        layout: Layout,
-        proof: Option<&Evidence>,
-        edges: &[EdgeId],
-    ) -> Self {
+    pub fn start(fleet: &'a FleetDir, name: &'a Name, layout: Layout, edges: &[EdgeId]) -> Self {
         let unheard = |&edge| (edge, Err("no answer".to_owned()));
         let copies =
             Copies { layout, edges: edges.iter().map(unheard).collect(), grew: Instant::now() };
         let copies = watch::Sender::new(copies);
-        let hold = || Request::Hold { name: name.clone(), layout, proof: proof.cloned() };
+        let hold = || Request::Hold { name: name.clone(), layout };
         let holds =
             edges.iter().map(|&edge| keep_holding(fleet.clone(), edge, hold(), copies.clone()));
-        Self { fleet, _holds: holds.collect(), copies }
+        Self { fleet, name, _holds: holds.collect(), copies }
     }
 
     /// Returns the edges that have synced and precoded the object, once they are a majority.
@@ -98,7 +93,11 @@ impl<'a> Spread<'a> {
         runs: Runs,
     ) -> Result<(), tidecast_store::Error> {
         let Ok(link) = Link::connect_patiently(self.fleet, edge).await else { return Ok(()) };
-        let request = Request::Upload { layout: source.layout(), runs: runs.clone() };
+        let request = Request::Upload {
+            name: Some(self.name.clone()),
+            layout: source.layout(),
+            runs: runs.clone(),
+        };
         let Ok((mut send, mut receive)) = link.start(&request).await else { return Ok(()) };
         loop {
             match timeout(FLEET_WAIT / 2, answer(&mut receive)).await {
@@ -144,8 +143,13 @@ async fn follow(
 /// Whether a majority of these edges have the object now.
 ///
 /// What a hold has reported may be of any age, as the edges let go of a command that is paused.
-pub(super) async fn is_kept(fleet: &FleetDir, layout: Layout, edges: &[EdgeId]) -> bool {
-    let request = Request::Keep { layout };
+pub(super) async fn is_kept(
+    fleet: &FleetDir,
+    name: &Name,
+    layout: Layout,
+    edges: &[EdgeId],
+) -> bool {
+    let request = Request::Keep { name: Some(name.clone()), layout };
     let asked = edges.iter().map(|&edge| ask_edge::<Done>(fleet, edge, &request));
     let kept =
         FuturesUnordered::from_iter(asked).filter(|answer| std::future::ready(answer.is_ok()));

@@ -1,6 +1,7 @@
 use std::fs::{self, File};
 
 use crate::harness::{TestFleet, eventually, id, random};
+use tidecast_wire::studio::CopyId;
 
 #[test]
 fn an_edge_that_missed_a_publish_or_lost_its_disk_fills_itself() {
@@ -14,7 +15,9 @@ fn an_edge_that_missed_a_publish_or_lost_its_disk_fills_itself() {
             fs::remove_dir_all(&fleet.configs[2].data_dir).unwrap();
         }
         fleet.restart(2);
-        eventually("it is filled", || fleet.edge(2).store.object(&layout).is_some());
+        eventually("it is filled", || {
+            fleet.edge(2).store.object(&CopyId::common(layout)).is_some()
+        });
         assert!(fleet.stored_bytes(2) == bytes);
     }
 }
@@ -35,7 +38,7 @@ fn an_added_edge_fills_itself_and_a_removed_one_stops_counting() {
     let mut fleet = TestFleet::start(2);
     let layout = fleet.publish_to_all("patch", &random(1_000_000, 15));
     fleet.add_edge();
-    eventually("it is filled", || fleet.edge(2).store.object(&layout).is_some());
+    eventually("it is filled", || fleet.edge(2).store.object(&CopyId::common(layout)).is_some());
     fleet.client.remove_edge(id(0)).unwrap();
     let mut held_by = fleet.publish("later", b"bytes").unwrap().title.held_by;
     held_by.sort();
@@ -54,7 +57,7 @@ fn a_fill_resumes_after_the_blocks_that_it_has() {
     fleet.flip_bit(0, "data", 0);
     fleet.flip_bit(1, "data", 0);
     fleet.restart(2);
-    eventually("it is filled", || fleet.edge(2).store.object(&layout).is_some());
+    eventually("it is filled", || fleet.edge(2).store.object(&CopyId::common(layout)).is_some());
     assert!(fleet.stored_bytes(2) == bytes);
 }
 
@@ -68,7 +71,7 @@ fn a_fill_gets_round_rot_in_every_peer() {
         fleet.flip_bit(block as usize % 2, "data", layout.block_range(block).start);
     }
     fleet.restart(2);
-    eventually("it is filled", || fleet.edge(2).store.object(&layout).is_some());
+    eventually("it is filled", || fleet.edge(2).store.object(&CopyId::common(layout)).is_some());
     assert!(fleet.stored_bytes(2) == bytes);
 }
 
@@ -85,7 +88,7 @@ fn one_bad_read_gets_all_rot_mended_with_a_peer_down() {
     fleet.flip_bit(0, "proofs", layout.proof_len() as u64);
 
     let store = &fleet.edge(0).store;
-    let object = store.object(&layout).unwrap();
+    let object = store.object(&CopyId::common(layout)).unwrap();
     assert!(object.read(3, Vec::new()).is_err());
     eventually("all is mended", || store.status().healed_blocks > rotten.len() as u64);
     assert!(fleet.stored_bytes(0) == bytes);
@@ -113,7 +116,7 @@ fn a_block_that_no_peer_has_waits_without_holding_up_others() {
     fleet.flip_bit(0, "data", 0);
     fleet.flip_bit(1, "data", 0);
     fleet.flip_bit(0, "data", layout.length() - 1);
-    let object = fleet.edge(0).store.object(&layout).unwrap();
+    let object = fleet.edge(0).store.object(&CopyId::common(layout)).unwrap();
     eventually("the last block is mended", || {
         assert!(object.read(0, Vec::new()).is_err());
         object.read(layout.blocks() - 1, Vec::new()).is_ok()

@@ -7,6 +7,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
+use tidecast_wire::studio::CopyId;
 
 use rand::rngs::StdRng;
 use rand::{RngCore, SeedableRng};
@@ -138,7 +139,7 @@ impl TestFleet {
         eventually("every edge lists and holds it", || {
             self.edges.iter().flatten().all(|edge| {
                 layout = edge.fleet.catalogue().borrow().titles.get(&name(title)).map(|t| t.layout);
-                layout.is_some_and(|layout| edge.store.object(&layout).is_some())
+                layout.is_some_and(|layout| edge.store.object(&CopyId::common(layout)).is_some())
             })
         });
         layout.unwrap()

@@ -1,5 +1,6 @@
 use std::fs;
 use std::os::unix::fs::symlink;
+use tidecast_wire::studio::CopyId;
 
 use tidecast_edge::admin::Health;
 use tidecast_store::Wait;
@@ -13,7 +14,9 @@ fn a_block_that_is_bad_everywhere_shows_as_lost_until_it_is_published_again() {
     let bytes = random(3_000_000, 40);
     let layout = fleet.publish_to_all("patch", &bytes);
     (0..3).for_each(|edge| fleet.flip_bit(edge, "data", 0));
-    assert!(fleet.edge(0).store.object(&layout).unwrap().read(0, Vec::new()).is_err());
+    assert!(
+        fleet.edge(0).store.object(&CopyId::common(layout)).unwrap().read(0, Vec::new()).is_err()
+    );
     eventually("status shows it", || fleet.full_status().titles[0].lost);
     eventually("health does too", || {
         fleet.report(0).is_some_and(|r| r.faults.contains_key("title_lost"))
@@ -34,8 +37,10 @@ fn precoded_rows_are_ready_at_publishing_and_come_back_after_rot_or_deletion() {
     let fleet = TestFleet::start(1);
     let bytes = random(3_000_000, 42);
     let layout = fleet.publish_to_all("patch", &bytes);
-    let (object, truth) =
-        (fleet.edge(0).store.object(&layout).unwrap(), Precoded::of(&layout, &bytes));
+    let (object, truth) = (
+        fleet.edge(0).store.object(&CopyId::common(layout)).unwrap(),
+        Precoded::of(&layout, &bytes),
+    );
     let makes_every_row = || {
         (FIRST_CODED_ROW..FIRST_CODED_ROW + 500).all(|id| {
             let row = object.read_row(0, id, Wait::ForDisk);
@@ -94,8 +99,8 @@ fn a_disk_whose_reads_fail_is_a_fault_of_its_edge() {
     fs::remove_file(&data).unwrap();
     fs::create_dir(&data).unwrap();
     // Holding an object opens its files afresh.
-    edge.runtime.block_on(edge.store.hold(layout)).unwrap();
-    let object = edge.store.object(&layout).unwrap();
+    edge.runtime.block_on(edge.store.hold(CopyId::common(layout))).unwrap();
+    let object = edge.store.object(&CopyId::common(layout)).unwrap();
     eventually("it says so", || {
         assert!(object.read(0, Vec::new()).is_err());
         fleet.report(0).is_some_and(|r| r.condition().starts_with("degraded: its disk fails reads"))
@@ -119,7 +124,7 @@ fn a_title_is_not_lost_while_an_edge_that_may_have_it_is_away() {
     let layout = fleet.publish_to_all("patch", &random(1_000_000, 44));
     fleet.stop(0);
     (1..3).for_each(|edge| fleet.flip_bit(edge, "data", 0));
-    let object = fleet.edge(1).store.object(&layout).unwrap();
+    let object = fleet.edge(1).store.object(&CopyId::common(layout)).unwrap();
     assert!(object.read(0, Vec::new()).is_err());
     assert_only_unavailable(&fleet, 1);
     fleet.restart(0);
@@ -136,7 +141,9 @@ fn a_title_is_not_lost_while_the_disks_that_have_it_fail_every_read() {
     }
     assert_only_unavailable(&fleet, 0);
     asides.iter().for_each(|aside| fs::rename(aside, aside.with_extension("")).unwrap());
-    eventually("it is sound", || fleet.edge(0).store.object(&layout).unwrap().is_sound());
+    eventually("it is sound", || {
+        fleet.edge(0).store.object(&CopyId::common(layout)).unwrap().is_sound()
+    });
 }
 
 #[test]
@@ -152,7 +159,7 @@ fn a_title_is_not_lost_while_its_disk_is_not_mounted() {
     assert_only_unavailable(&fleet, 0);
     symlink(&disk, mount).unwrap();
     eventually("it is sound", || {
-        fleet.edge(0).store.object(&layout).is_some_and(|it| it.is_sound())
+        fleet.edge(0).store.object(&CopyId::common(layout)).is_some_and(|it| it.is_sound())
     });
 }
 
@@ -167,7 +174,7 @@ fn a_copy_that_was_cut_short_gives_blocks_that_its_check_has_not_reached() {
     (0..2).for_each(|edge| fleet.flip_bit(edge, "data", 0));
     fleet.flip_bit(1, "data", layout.block_range(2).start);
     fleet.restart(0);
-    let object = fleet.edge(1).store.object(&layout).unwrap();
+    let object = fleet.edge(1).store.object(&CopyId::common(layout)).unwrap();
     eventually("it is mended", || object.read(2, Vec::new()).is_ok());
 }
 

@@ -2,6 +2,7 @@ use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::thread;
+use tidecast_wire::studio::CopyId;
 
 use tidecast_edge::admin::{Client, Error, Progress, PublishOptions, Stage};
 use tidecast_sender::plan;
@@ -151,7 +152,7 @@ fn edges_that_share_a_folder_keep_one_copy() {
     let layout = tidecast_store::import(disk.path(), 1 << 20, block_log2, &ones).unwrap();
     fleet.client.publish_held(layout, name("imported"), Default::default()).unwrap();
     eventually("all use it", || {
-        (0..3).all(|edge| fleet.edge(edge).store.object(&layout).is_some())
+        (0..3).all(|edge| fleet.edge(edge).store.object(&CopyId::common(layout)).is_some())
     });
     assert_eq!(fleet.copies(0).len(), 2);
 }
@@ -165,7 +166,7 @@ fn an_object_is_freed_once_its_last_name_is_withdrawn() {
     fleet.client.withdraw(name("one")).unwrap();
     // A later title gives every edge's upkeep a turn.
     fleet.publish_to_all("three", b"other bytes");
-    assert!((0..3).all(|edge| fleet.edge(edge).store.object(&layout).is_some()));
+    assert!((0..3).all(|edge| fleet.edge(edge).store.object(&CopyId::common(layout)).is_some()));
     fleet.client.withdraw(name("two")).unwrap();
     eventually("it is freed", || (0..3).all(|edge| fleet.copies(edge).len() == 1));
     assert!(matches!(fleet.publish("two", b"new bytes"), Err(Error::NameTaken { .. })));

@@ -1,5 +1,6 @@
 use std::sync::Barrier;
 use std::thread;
+use tidecast_wire::studio::CopyId;
 
 use tidecast_edge::admin::{Client, Error, Health, Step};
 
@@ -58,7 +59,9 @@ fn nothing_is_ready_or_spare_while_a_new_disk_lacks_a_title() {
 
     std::fs::remove_file(blocker).unwrap();
     eventually("it is well", || fleet.report(2).is_some_and(|r| r.health == Health::Serving));
-    assert!(fleet.edge(2).store.object(&layout).is_some() && fleet.full_status().ready);
+    assert!(
+        fleet.edge(2).store.object(&CopyId::common(layout)).is_some() && fleet.full_status().ready
+    );
     fleet.client.if_spare(id(0), Step::Stop, || ()).unwrap();
 }
 

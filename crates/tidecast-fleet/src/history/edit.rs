@@ -8,6 +8,7 @@ use tidecast_wire::catalogue::{Branch, Title};
 use tidecast_wire::ids::{ConsoleId, EdgeId, Name};
 use tidecast_wire::network_map::NetworkMap;
 use tidecast_wire::product::Product;
+use tidecast_wire::studio::{Studio, StudioId};
 use tidecast_wire::token::{Fingerprint, TokenKey, TokenKeys};
 
 use super::roster::Edge;
@@ -38,6 +39,13 @@ pub enum Edit {
     SeedTokenKeys(TokenKeys),
     /// Keeps lists of revoked certificates, in PEM.
     RevokeCertificates(String),
+    /// Gives a studio its names.
+    AddStudio {
+        /// The studio.
+        studio: Studio,
+        /// Revoked ones whose names it may take, unless they have published.
+        in_place_of: Vec<StudioId>,
+    },
     /// Lets an edge join. It enters the catalogue once it is up and has the history.
     AddEdge(Edge),
     /// Gives an edge new addresses.
@@ -95,6 +103,7 @@ impl Edit {
             Self::Publish(_, Title { release_at: None, .. })
             | Self::Unrevoke(_)
             | Self::SeedNetwork(_)
+            | Self::AddStudio { .. }
             | Self::AddTokenKeys(_)
             | Self::GiveProduct(..)
             | Self::SeedTokenKeys(_) => None,

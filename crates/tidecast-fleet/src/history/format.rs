@@ -19,6 +19,7 @@ impl Edit {
     pub fn format(&self) -> Format {
         match self {
             Self::Publish(_, title) => format_of_title(title),
+            Self::AddStudio { studio: _, in_place_of: _ } => Format::V0_7,
             Self::Withdraw(_)
             | Self::Reschedule(..)
             | Self::Revoke(_)
@@ -48,8 +49,9 @@ fn format_of_title(title: &Title) -> Format {
         first_group: _,
         release_at: _,
         withdrawn: _,
+        studio,
     } = title;
-    Format::V0_6
+    if studio.is_some() { Format::V0_7 } else { Format::V0_6 }
 }
 
 impl Intent {

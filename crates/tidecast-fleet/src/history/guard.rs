@@ -8,6 +8,7 @@ use std::fmt;
 use immutable_chunkmap::map::MapS;
 use tidecast_wire::catalogue::Catalogue;
 use tidecast_wire::ids::{ConsoleId, EdgeId, Name};
+use tidecast_wire::studio::StudioId;
 use tidecast_wire::token::Fingerprint;
 
 use super::edit::Edit;
@@ -22,6 +23,7 @@ pub enum Subject {
     TokenKey(Fingerprint),
     Network,
     Edge(EdgeId),
+    Studio(StudioId),
 }
 
 impl fmt::Display for Subject {
@@ -34,6 +36,7 @@ impl fmt::Display for Subject {
             Self::TokenKey(key) => write!(f, "the token key {key}"),
             Self::Network => f.write_str("the network map"),
             Self::Edge(id) => write!(f, "edge {id}"),
+            Self::Studio(_) => f.write_str("a studio with these names"),
         }
     }
 }
@@ -54,6 +57,9 @@ pub fn subjects(edit: &Edit) -> Vec<Subject> {
         }
         Edit::GiveProduct(builds, _) => builds.iter().cloned().map(Subject::Product).collect(),
         Edit::SetNetwork(_) => vec![Subject::Network],
+        Edit::AddStudio { studio, in_place_of } => {
+            in_place_of.iter().chain([&studio.id]).copied().map(Subject::Studio).collect()
+        }
         Edit::AddEdge(edge) => vec![Subject::Edge(edge.peer.id)],
         Edit::SeedNetwork(_)
         | Edit::SeedTokenKeys(_)

@@ -25,6 +25,7 @@ pub mod roster;
 mod rules;
 pub mod seal;
 pub mod state;
+mod studios;
 #[cfg(test)]
 mod tests;
 mod unfinished;

@@ -64,6 +64,7 @@ impl State {
             != (&after.titles, &after.branches, &after.network, &after.token_keys)
             || matches!(subject, Subject::Product(it) if before.product_of(it) != after.product_of(it))
             || self.members != trial.members
+            || self.studios != trial.studios
     }
 
     pub(super) fn check(&self, edit: &Edit, served: &Catalogue) -> Result<(), Rejection> {
@@ -72,6 +73,7 @@ impl State {
             catalogue.titles.get(name).ok_or_else(|| Rejection::UnknownTitle(name.clone()))
         };
         let refuse_if = |is_wrong, rejection| if is_wrong { Err(rejection) } else { Ok(()) };
+        self.check_studios(edit)?;
         match edit {
             Edit::Publish(name, _) => {
                 let whole = name.owner().unwrap_or_else(|| name.clone());
@@ -141,7 +143,9 @@ impl State {
             }
             Some(old) => {
                 let release_at = title.release_at.or(old.release_at);
-                Title { withdrawn: false, release_at, ..Title::clone(old) }
+                // Running downloads keep their copy. A withdrawn title has none, and its publisher has just sent one.
+                let studio = if old.withdrawn { title.studio } else { old.studio.clone() };
+                Title { withdrawn: false, release_at, studio, ..Title::clone(old) }
             }
             None if titles.len() >= MAX_TITLES => return Err(Rejection::TooManyTitles),
             None if title.plan.channels.len() > MAX_CHANNELS => {

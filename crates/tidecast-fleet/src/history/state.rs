@@ -10,6 +10,7 @@ use tidecast_trust::Revocations;
 use tidecast_wire::catalogue::{Catalogue, Title};
 use tidecast_wire::ids::{EdgeId, Name};
 use tidecast_wire::network_map::NetworkMap;
+use tidecast_wire::studio::{Studio, StudioId};
 use tidecast_wire::time::FleetTime;
 
 use super::edit::Edit;
@@ -36,6 +37,8 @@ pub struct State {
     pub members: Arc<Members>,
     /// Those that have left.
     pub(crate) former: Arc<BTreeMap<EdgeId, Former>>,
+    /// Those that have been issued or have called since the history could hold them.
+    pub studios: Arc<BTreeMap<StudioId, Studio>>,
     /// Lists of revoked certificates, in PEM.
     pub revoked_certificates: Arc<BTreeSet<String>>,
     /// How many there were with the last that may have shut an edge out.
@@ -217,7 +220,9 @@ impl State {
         match edit {
             Edit::Publish(name, title) => {
                 self.catalogue().titles.insert(name.clone(), title.clone().into());
+                title.studio.iter().for_each(|studio| self.add_studio(studio));
             }
+            Edit::AddStudio { studio, .. } => self.add_studio(studio),
             Edit::Withdraw(name) => self.edit_title(name, |title| title.withdrawn = true),
             Edit::Reschedule(name, at) => self.edit_title(name, |it| it.release_at = Some(*at)),
             Edit::GiveProduct(builds, product) => {

@@ -6,35 +6,35 @@ use std::task::Poll;
 
 use tidecast_wire::code::{CodedRow, Generation, HashList, RowId};
 use tidecast_wire::ids::BlockIndex;
-use tidecast_wire::layout::Layout;
 use tidecast_wire::proof::ProvenBlock;
+use tidecast_wire::studio::CopyId;
 
 /// An edge's stored objects. No method may block.
 ///
 /// A read fails if it meets rot. The store then mends that, so a later read may work.
 pub trait Blocks {
     /// Whether it can give every block of the object, which is all that unicast needs.
-    fn holds(&mut self, layout: &Layout) -> bool;
+    fn holds(&mut self, copy: &CopyId) -> bool;
     /// Whether it has precoded the object too, so that it can send its channels.
-    fn can_send(&mut self, layout: &Layout) -> bool;
+    fn can_send(&mut self, copy: &CopyId) -> bool;
     /// Starts to make a row for a channel.
-    fn read_row(&mut self, layout: &Layout, generation: Generation, id: RowId) -> Read<CodedRow>;
+    fn read_row(&mut self, copy: &CopyId, generation: Generation, id: RowId) -> Read<CodedRow>;
     /// Starts to read the object's hash list.
-    fn read_hashes(&mut self, layout: &Layout) -> Read<Arc<HashList>>;
+    fn read_hashes(&mut self, copy: &CopyId) -> Read<Arc<HashList>>;
     /// Starts to read a block and prove it.
-    fn read_block(&mut self, layout: &Layout, block: BlockIndex) -> Read<Arc<ProvenBlock>>;
+    fn read_block(&mut self, copy: &CopyId, block: BlockIndex) -> Read<Arc<ProvenBlock>>;
     /// Part of [`ProvenBlock::bytes`] at once, if the block has been read before and is still in
     /// memory. A slow console then needs no copy of its own.
     fn cached_piece(
         &mut self,
-        _layout: &Layout,
+        _copy: &CopyId,
         _block: BlockIndex,
         _piece: Range<usize>,
     ) -> Option<&[u8]> {
         None
     }
     /// Hears which blocks a ticket's holder has on order, so that a relay can fetch those it lacks.
-    fn expect(&mut self, _: &Layout, _holder: u64, _: &mut dyn Iterator<Item = BlockIndex>) {}
+    fn expect(&mut self, _: &CopyId, _holder: u64, _: &mut dyn Iterator<Item = BlockIndex>) {}
 }
 
 /// A read that may not have finished. Dropping its last clone cancels it.

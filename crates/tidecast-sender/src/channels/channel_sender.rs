@@ -314,7 +314,7 @@ impl ChannelSender {
         for title in served {
             let title_state = self.title_states.entry(title.id());
             let title_state = title_state.or_insert_with(|| TitleState::new(moment.now, title));
-            title_state.precoded = title.plan.channels.is_empty() || blocks.can_send(&title.layout);
+            title_state.precoded = title.plan.channels.is_empty() || blocks.can_send(&title.copy());
         }
         // Checking many titles at once would look like a freeze.
         let unchecked = self.title_states.values_mut().rev().filter(|title| title.is_unchecked());

@@ -78,7 +78,7 @@ impl Emitter {
                 index,
                 schedule,
                 next: schedule.first_due(epoch.sequence, turn.now - epoch.start),
-                read_ahead: ReadAhead::new(*descriptor.layout(), schedule),
+                read_ahead: ReadAhead::new(self.channel_map.title.copy(), schedule),
                 starved: false,
                 has_skipped: self.is_resuming,
             });

@@ -10,9 +10,9 @@ use std::time::Duration;
 use crate::base::blocks::{Blocks, Read};
 use tidecast_wire::catalogue::EPOCH_LENGTH;
 use tidecast_wire::code::CodedRow;
-use tidecast_wire::layout::Layout;
 use tidecast_wire::processor::prefetch;
 use tidecast_wire::schedule::Schedule;
+use tidecast_wire::studio::CopyId;
 
 /// A read from the disk may take this long without holding the layer up.
 const LEAD: Duration = Duration::from_millis(200);
@@ -20,7 +20,7 @@ const LEAD: Duration = Duration::from_millis(200);
 const WARY: Duration = Duration::from_secs(30);
 
 pub(super) struct ReadAhead {
-    layout: Layout,
+    copy: CopyId,
     schedule: Schedule,
     /// The packet that starts the first of the rows.
     first: u64,
@@ -31,8 +31,8 @@ pub(super) struct ReadAhead {
 }
 
 impl ReadAhead {
-    pub fn new(layout: Layout, schedule: Schedule) -> Self {
-        Self { layout, schedule, first: 0, rows: VecDeque::new(), wary_for: 0 }
+    pub fn new(copy: CopyId, schedule: Schedule) -> Self {
+        Self { copy, schedule, first: 0, rows: VecDeque::new(), wary_for: 0 }
     }
 
     /// The row that packet `number` carries, or `None` if its stored copy is bad.
@@ -46,10 +46,10 @@ impl ReadAhead {
 
     /// Starts to load the symbol of packet `number`. A row that was read ahead has left the cache.
     pub fn prefetch(&self, number: u64) {
-        let (at, columns) = (number.wrapping_sub(self.first) as usize, self.layout.columns());
+        let (at, columns) = (number.wrapping_sub(self.first) as usize, self.copy.layout.columns());
         if let Some(Poll::Ready(Some(row))) = self.rows.get(at / columns).map(Read::poll) {
             row.bytes()
-                .chunks(self.layout.symbol_size())
+                .chunks(self.copy.layout.symbol_size())
                 .nth(at % columns)
                 .into_iter()
                 .for_each(prefetch);
@@ -67,7 +67,7 @@ impl ReadAhead {
 
     /// Drops the rows before that of packet `number`, or all of them if the layer has gone back.
     fn move_to(&mut self, number: u64) {
-        let columns = self.layout.columns() as u64;
+        let columns = self.copy.layout.columns() as u64;
         if !(self.first..self.first + columns).contains(&number) {
             let passed = number.wrapping_sub(self.first) / columns;
             self.rows.drain(..passed.min(self.rows.len() as u64) as usize);
@@ -77,8 +77,8 @@ impl ReadAhead {
 
     fn read_next(&mut self, blocks: &mut dyn Blocks) {
         let place =
-            self.schedule.place(self.first + (self.rows.len() * self.layout.columns()) as u64);
-        let read = blocks.read_row(&self.layout, place.generation, place.row);
+            self.schedule.place(self.first + (self.rows.len() * self.copy.layout.columns()) as u64);
+        let read = blocks.read_row(&self.copy, place.generation, place.row);
         let waits = read.poll().is_pending();
         self.wary_for = if waits { self.rows_in(WARY) } else { self.wary_for.saturating_sub(1) };
         self.rows.push_back(read);
@@ -86,6 +86,6 @@ impl ReadAhead {
 
     fn rows_in(&self, span: Duration) -> usize {
         let packets = self.schedule.packets() as f32 * span.div_duration_f32(EPOCH_LENGTH);
-        (packets / self.layout.columns() as f32).ceil() as usize
+        (packets / self.copy.layout.columns() as f32).ceil() as usize
     }
 }

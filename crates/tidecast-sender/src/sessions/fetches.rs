@@ -8,12 +8,12 @@ use std::time::Duration;
 
 use tidecast_wire::code::HashList;
 use tidecast_wire::ids::BlockIndex;
-use tidecast_wire::layout::Layout;
 use tidecast_wire::message::{LEAST_ALLOWED_BPS, MAX_FETCHES, Notice, ToConsole};
 use tidecast_wire::pacer::{Pacer, time_to_send};
 use tidecast_wire::proof::{Node, ProvenBlock};
 use tidecast_wire::refusal::Refusal;
 use tidecast_wire::relay::relayed_len;
+use tidecast_wire::studio::CopyId;
 use tidecast_wire::time::Time;
 
 use super::connections::Tell;
@@ -31,7 +31,7 @@ const TURN_BYTES: RangeInclusive<usize> = 2560..=57_344;
 const RATIONED_BPS: u64 = 1_000_000;
 
 pub(super) struct Fetches {
-    layout: Layout,
+    copy: CopyId,
     /// The next span of the hash list to send, and the read of that list once it has begun.
     hashes: Option<(usize, Option<Read<Arc<HashList>>>)>,
     /// Each block, and its read if it was not in memory.
@@ -89,11 +89,11 @@ impl PaidBits {
 }
 
 impl Fetches {
-    pub fn new(layout: Layout, slowest_line_bps: u64) -> Self {
+    pub fn new(copy: CopyId, slowest_line_bps: u64) -> Self {
         let (hashes, blocks, offset, channel_bps, sent, recent, pacer) = Default::default();
         let allowed_bps = slowest_line_bps;
         Self {
-            layout,
+            copy,
             shortens_proofs: false,
             has_finished_one: false,
             last: None,
@@ -135,7 +135,7 @@ impl Fetches {
     pub fn class(&self) -> Class {
         let (bytes, share) = SMALL_FETCH_BYTES;
         let is_small = (self.hashes.is_some() || self.blocks.len() <= SMALL_FETCH_BLOCKS)
-            && self.sent < bytes + (share * self.layout.length() as f64) as u64;
+            && self.sent < bytes + (share * self.copy.layout.length() as f64) as u64;
         if is_small { Class::Prompt } else { Class::Bulk }
     }
 
@@ -150,9 +150,9 @@ impl Fetches {
             Some(_) => self.allowed_bps.max(self.slowest_line_bps).min(self.hash_cap_bps),
         };
         let rate_bps = if self.is_rationed { rate_bps.min(RATIONED_BPS) } else { rate_bps };
-        let block = self.layout.proven_len(0);
+        let block = self.copy.layout.proven_len(0);
         let trickle_bps = rate_bps.min(wire_bits(block) / MOST_COPIES.1.as_secs());
-        match self.sent as f64 / (block as f64 * f64::from(self.layout.blocks() + 1)) {
+        match self.sent as f64 / (block as f64 * f64::from(self.copy.layout.blocks() + 1)) {
             copies if copies < ENOUGH_COPIES.0 => rate_bps,
             copies if copies < MOST_COPIES.0 => {
                 trickle_bps.max((rate_bps as f64 * ENOUGH_COPIES.1) as u64)
@@ -183,14 +183,14 @@ impl Fetches {
 
     /// Queues the hash list from a span on, in place of any earlier request for it.
     pub fn push_hashes(&mut self, from: u32) {
-        let from = Some(from as usize).filter(|from| *from < HashList::len_of(&self.layout));
+        let from = Some(from as usize).filter(|from| *from < HashList::len_of(&self.copy.layout));
         self.hashes = from.map(|from| (from, None));
     }
 
     /// Queues the blocks of a fetch, and says which are too many.
     pub fn push_all(&mut self, blocks: Vec<BlockIndex>, tell: Tell<'_>) -> Result<(), Refusal> {
         for block in blocks {
-            if block >= self.layout.blocks() {
+            if block >= self.copy.layout.blocks() {
                 return Err(Refusal::Misbehaved);
             } else if self.blocks.len() < MAX_FETCHES {
                 self.blocks.push_back((block, None));
@@ -209,10 +209,10 @@ impl Fetches {
     pub fn quantum(&self, fair_bps: u64) -> usize {
         let bytes =
             self.rate_bps().min(fair_bps) as f64 * (QUANTUM + self.delay).as_secs_f64() / 8.0;
-        let spans = |(next, _): &(usize, _)| HashList::len_of(&self.layout) - next;
-        let blocks = self.blocks.iter().take(TURN_BYTES.end() / self.layout.block_size() + 2);
+        let spans = |(next, _): &(usize, _)| HashList::len_of(&self.copy.layout) - next;
+        let blocks = self.blocks.iter().take(TURN_BYTES.end() / self.copy.layout.block_size() + 2);
         let waiting = self.hashes.as_ref().map_or(0, spans) * size_of::<Node>()
-            + blocks.map(|(block, _)| self.layout.proven_len(*block)).sum::<usize>();
+            + blocks.map(|(block, _)| self.copy.layout.proven_len(*block)).sum::<usize>();
         (bytes as usize).clamp(*TURN_BYTES.start(), *TURN_BYTES.end()).min(waiting - self.offset)
     }
 
@@ -257,7 +257,7 @@ impl Fetches {
         send: Tell<'_>,
     ) {
         let Some((next, read)) = &mut self.hashes else { return };
-        match read.get_or_insert_with(|| store.read_hashes(&self.layout)).poll() {
+        match read.get_or_insert_with(|| store.read_hashes(&self.copy)).poll() {
             Poll::Ready(Some(list)) => {
                 let rest = &list.nodes()[*next..];
                 let piece = &rest[..rest.len().min(bytes.div_ceil(size_of::<Node>()))];
@@ -286,10 +286,10 @@ impl Fetches {
         while served.block_bytes < bytes
             && let Some(&(block, ref read)) = self.blocks.front()
         {
-            let length = relayed_len(&self.layout, block, self.last);
+            let length = relayed_len(&self.copy.layout, block, self.last);
             let range = self.offset..length.min(self.offset + bytes - served.block_bytes);
             let piece = match read.as_ref().map(Read::poll) {
-                None => store.cached_piece(&self.layout, block, range.clone()),
+                None => store.cached_piece(&self.copy, block, range.clone()),
                 Some(_) if !has_read_ahead => None,
                 Some(Poll::Ready(Some(proven))) => Some(&proven.bytes()[range.clone()]),
                 Some(Poll::Ready(None)) => {
@@ -321,12 +321,12 @@ impl Fetches {
 
     /// Starts to read the first block, and those others of the next `bytes` that are not in memory.
     fn start_reads(&mut self, bytes: usize, store: &mut dyn Blocks) {
-        let count = (self.offset + bytes).div_ceil(self.layout.block_size());
+        let count = (self.offset + bytes).div_ceil(self.copy.layout.block_size());
         for (place, (block, read)) in self.blocks.iter_mut().enumerate().take(count) {
             if read.is_none()
-                && (place == 0 || store.cached_piece(&self.layout, *block, 0..1).is_none())
+                && (place == 0 || store.cached_piece(&self.copy, *block, 0..1).is_none())
             {
-                *read = Some(store.read_block(&self.layout, *block));
+                *read = Some(store.read_block(&self.copy, *block));
             }
         }
     }
@@ -335,6 +335,7 @@ impl Fetches {
 #[cfg(test)]
 mod tests {
     use tidecast_wire::ids::ObjectId;
+    use tidecast_wire::layout::Layout;
 
     use super::*;
 
@@ -342,7 +343,8 @@ mod tests {
     fn neither_blocks_nor_the_hash_list_go_faster_than_a_console_asks() {
         for channel_bps in [0, 50_000_000] {
             let layout = Layout::new(ObjectId([0; 32]), 1 << 30, 18).unwrap();
-            let mut fetches = Fetches { channel_bps, ..Fetches::new(layout, 25_000_000) };
+            let mut fetches =
+                Fetches { channel_bps, ..Fetches::new(CopyId::common(layout), 25_000_000) };
             fetches.allow(Time::default(), 5000);
             fetches.cap_hashes(Time::default(), 8000);
             assert_eq!(fetches.rate_bps(), 5000);

@@ -201,6 +201,11 @@ impl Identity {
         !matches!(self.voucher, Voucher::TokenKey(..))
     }
 
+    /// Whether it downloads on the strength of a studio's certificate.
+    pub fn is_studio(&self) -> bool {
+        matches!(&self.voucher, Voucher::Pass(Some(bearer)) if bearer.is_studio())
+    }
+
     pub fn is_relay(&self) -> bool {
         matches!(self.voucher, Voucher::Map(_))
     }

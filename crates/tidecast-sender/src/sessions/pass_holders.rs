@@ -134,7 +134,7 @@ impl PassHolders {
         blocks: &mut dyn Blocks,
     ) -> Option<Arc<HashList>> {
         let begun = self.hash_lists.remove(&title.id());
-        let read = begun.map_or_else(|| blocks.read_hashes(&title.layout), |(read, _)| read);
+        let read = begun.map_or_else(|| blocks.read_hashes(&title.copy()), |(read, _)| read);
         let list = match read.poll() {
             Poll::Ready(list) => Some(list?.clone()),
             Poll::Pending => None,

@@ -218,14 +218,15 @@ impl NearRelays {
     }
 }
 
-/// A relay fills from the fleet alone, as it may do so under embargo.
+/// A relay fills from the fleet alone, as it may do so under embargo. A studio gets no relay either: one holds an
+/// object once, and so would show by its speed that another studio's title has the same bytes.
 fn choose(
     (identity, address): (&Identity, IpAddr),
     title: &Title,
     asking: Asking,
     relays: &Relays,
 ) -> Vec<Choice> {
-    match identity.is_relay() {
+    match identity.is_relay() || identity.is_studio() {
         true => Vec::new(),
         false => relays.choose((&identity.console, address), (&identity.name, title), asking),
     }

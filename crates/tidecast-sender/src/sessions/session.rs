@@ -129,7 +129,7 @@ impl Session {
             place,
             address,
             stack,
-            fetches: Fetches::new(title.layout, lines.slowest_line_bps),
+            fetches: Fetches::new(title.copy(), lines.slowest_line_bps),
             progress,
             attachment,
             counted,

@@ -474,7 +474,7 @@ impl SessionTable {
     ) -> Result<&'a Arc<Title>, Refusal> {
         let title = standing(moment, &self.fleet_view, identity)?;
         released(title, identity, connections.time_of_day().earliest)?;
-        if self.fleet_view.sources.contains_key(&title.id()) && blocks.holds(&title.layout) {
+        if self.fleet_view.sources.contains_key(&title.id()) && blocks.holds(&title.copy()) {
             Ok(title)
         } else if self.shared.stats.faults.is_lost(&identity.name) {
             Err(Refusal::Lost)

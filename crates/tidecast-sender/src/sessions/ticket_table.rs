@@ -11,6 +11,7 @@ use tidecast_wire::message::{Message, Notice, Request, ToConsole, ToEdge};
 use tidecast_wire::pacer::Pacer;
 use tidecast_wire::refusal::Refusal;
 use tidecast_wire::relay::{Lease, RelayNotice, RelayRequest, Ticket};
+use tidecast_wire::studio::CopyId;
 use tidecast_wire::time::Time;
 
 use super::connections::{Connections, SessionId, Tell};
@@ -125,13 +126,13 @@ impl TicketTable {
         entry.unchecked = None;
         if entry.visit.as_ref().is_some_and(|it| it.layout != layout) {
             return Err(Refusal::BadToken);
-        } else if !blocks.holds(&layout) {
+        } else if !blocks.holds(&CopyId::common(layout)) {
             return Err(Refusal::Filling);
         }
         if entry.visit.is_none() {
             let holder = ticket.holder.to_string().parse().expect("a number is a valid name");
             let place = self.shared.places.take(&holder, room).ok_or(Refusal::Overloaded)?;
-            let mut fetches = Fetches::new(layout, lease.slowest_line_bps);
+            let mut fetches = Fetches::new(CopyId::common(layout), lease.slowest_line_bps);
             fetches.shortens_proofs = true;
             entry.visit = Some(Box::new(Visit {
                 layout,
@@ -206,7 +207,7 @@ impl Visit {
         match request {
             Request::Fetch(blocks) => {
                 self.fetches.push_all(blocks, tell)?;
-                store.expect(&self.layout, self.holder, &mut self.fetches.blocks());
+                store.expect(&CopyId::common(self.layout), self.holder, &mut self.fetches.blocks());
             }
             Request::Allow(bps) => {
                 self.asked_bps = bps;

@@ -32,6 +32,7 @@ use tidecast_wire::ids::{BlockIndex, EdgeId, Name};
 use tidecast_wire::layout::Layout;
 use tidecast_wire::proof::{ProvenBlock, lone_block_hash, prove_all};
 use tidecast_wire::secret::Secret;
+use tidecast_wire::studio::CopyId;
 use tidecast_wire::time::{FleetTime, Time};
 
 use crate::recorder::Recorder;
@@ -196,16 +197,16 @@ impl Store {
 }
 
 impl Blocks for Store {
-    fn holds(&mut self, _: &Layout) -> bool {
+    fn holds(&mut self, _: &CopyId) -> bool {
         !self.blocks.is_empty()
     }
 
-    fn can_send(&mut self, layout: &Layout) -> bool {
-        self.holds(layout) && self.is_precoded
+    fn can_send(&mut self, copy: &CopyId) -> bool {
+        self.holds(copy) && self.is_precoded
     }
 
-    fn read_row(&mut self, layout: &Layout, generation: Generation, id: RowId) -> Read<CodedRow> {
-        if layout.object() != self.hashes.layout().object() {
+    fn read_row(&mut self, copy: &CopyId, generation: Generation, id: RowId) -> Read<CodedRow> {
+        if copy.layout.object() != self.hashes.layout().object() {
             return Read::ready(None);
         }
         if self.rotten_rows > 0 {
@@ -216,17 +217,17 @@ impl Blocks for Store {
         self.read(0, |_| row)
     }
 
-    fn read_hashes(&mut self, _: &Layout) -> Read<Arc<HashList>> {
+    fn read_hashes(&mut self, _: &CopyId) -> Read<Arc<HashList>> {
         Read::ready(Some(self.hashes.clone()))
     }
 
-    fn read_block(&mut self, _: &Layout, block: BlockIndex) -> Read<Arc<ProvenBlock>> {
+    fn read_block(&mut self, _: &CopyId, block: BlockIndex) -> Read<Arc<ProvenBlock>> {
         self.read(block, Arc::clone)
     }
 
     fn cached_piece(
         &mut self,
-        _: &Layout,
+        _: &CopyId,
         block: BlockIndex,
         piece: Range<usize>,
     ) -> Option<&[u8]> {

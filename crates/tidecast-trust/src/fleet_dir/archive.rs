@@ -78,8 +78,7 @@ impl FleetDir {
         folder: &Path,
         listen: SocketAddr,
     ) -> Result<ArchiveConfig, Error> {
-        let identity =
-            self.signer()?.issue(ARCHIVE_SERVER_NAME, None, (Default::default(), None))?;
+        let identity = self.signer()?.issue(ARCHIVE_SERVER_NAME, None, Default::default())?;
         let (draft, authority) = (unfinished(folder)?, self.manifest.authority.clone());
         create_private_folder(&draft)?;
         let config = ArchiveConfig::create(&draft, listen, authority, &identity)?;

@@ -6,13 +6,14 @@ use std::time::{Duration, SystemTime};
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
 use tidecast_wire::serials::{self, Age};
+use tidecast_wire::studio::{Studio, StudioId};
 use time::OffsetDateTime;
 
 use super::{
     ADMIN_CERTIFICATE, ADMIN_KEY, AUTHORITY_KEY, FleetDir, MANIFEST, TOKEN_KEY,
     create_private_folder,
 };
-use crate::authority::Signer;
+use crate::authority::{Signer, Terms};
 use crate::files::{write_private, write_toml};
 use crate::key_file::convert_key;
 use crate::tls::{self, Identity, Shown};
@@ -77,11 +78,10 @@ impl FleetDir {
     /// Whether [`Self::issue_admin`] may write to a folder: it is empty, is that holder's in this fleet,
     /// or has only what a command wrote before it was killed.
     pub fn may_issue_into(&self, holder: &str, folder: &Path) -> bool {
-        let (certificate, own) = (folder.join(ADMIN_CERTIFICATE), self.authority_fingerprint());
-        if certificate.exists() {
-            let found = tls::issued_by(&self.manifest.authority, &certificate);
-            return found.is_some_and(|it| it.holder == holder);
+        if folder.join(ADMIN_CERTIFICATE).exists() {
+            return self.certificate_in(folder).is_some_and(|it| it.holder == holder);
         }
+        let own = self.authority_fingerprint();
         let is_begun = Self::open(folder).is_ok_and(|it| {
             it.authority_fingerprint() == own && !it.console_profile_path().exists()
         });
@@ -99,23 +99,45 @@ impl FleetDir {
         self.note_issued(std::slice::from_ref(&issued)).map(|()| issued)
     }
 
-    /// Writes a folder from which another admin or a studio, whose certificate's holder is `holder`, can run admin commands.
+    /// Writes a folder from which another admin, whose certificate's holder is `holder`, can run admin commands.
     pub fn issue_admin(
         &self,
         holder: &str,
         folder: &Path,
         life: Duration,
     ) -> Result<KeyAndCertificate, Error> {
+        self.issue_folder(holder, None, folder, life)
+    }
+
+    /// The same for a studio.
+    pub fn issue_studio(
+        &self,
+        studio: &Studio,
+        folder: &Path,
+        life: Duration,
+    ) -> Result<KeyAndCertificate, Error> {
+        self.issue_folder(&studio.holder(), Some(studio.id), folder, life)
+    }
+
+    /// The certificate in an admin's or a studio's folder, if it is this fleet's. It may have expired.
+    pub fn certificate_in(&self, folder: &Path) -> Option<Certificate> {
+        tls::issued_by(&self.manifest.authority, &folder.join(ADMIN_CERTIFICATE))
+    }
+
+    fn issue_folder(
+        &self,
+        holder: &str,
+        studio_id: Option<StudioId>,
+        folder: &Path,
+        life: Duration,
+    ) -> Result<KeyAndCertificate, Error> {
         // The certificate that this replaces may show a cutoff that no edge has told this folder of.
         let mut informed = self.clone();
-        informed
-            .heard
-            .certificates
-            .extend(tls::issued_by(&self.manifest.authority, &folder.join(ADMIN_CERTIFICATE)));
+        informed.heard.certificates.extend(self.certificate_in(folder));
         let issued = self.signer()?.issue(
             holder,
             Role::of_holder(holder),
-            (informed.next_age(holder)?, self.end_of(life)),
+            Terms { age: informed.next_age(holder)?, end: self.end_of(life), studio_id },
         )?;
         create_private_folder(folder)?;
         // The manifest shows a second try that the folder is this fleet's.
@@ -189,7 +211,7 @@ impl FleetDir {
         let issued = signer.issue(
             &role.name(),
             Some(role),
-            (self.next_age(&role.name())?, self.end_of(life)),
+            Terms { age: self.next_age(&role.name())?, end: self.end_of(life), studio_id: None },
         )?;
         if certificate.parent().is_some_and(Path::exists) {
             issued.write(&certificate, &key)?;

@@ -33,6 +33,11 @@ impl Record {
         self.issued.iter().map(|entry| &entry.certificate)
     }
 
+    /// Those that this copy of the folder issued.
+    pub fn issued_here(&self) -> impl Iterator<Item = &Certificate> {
+        self.issued.iter().filter(|entry| !entry.found).map(|entry| &entry.certificate)
+    }
+
     /// Whether one certificate is known to have been issued after another.
     pub fn is_newer(&self, one: &Certificate, other: &Certificate) -> bool {
         let mut later = self.issued.iter().skip_while(|it| it.certificate != *other).skip(1);
@@ -54,7 +59,7 @@ impl FleetDir {
         };
         for certificate in self.heard.certificates.iter().cloned().chain(roles.filter_map(in_file))
         {
-            if !record.all().any(|known| *known == certificate) {
+            if !record.all().any(|known| known.serial == certificate.serial) {
                 record.issued.push(Entry { certificate, found: true });
             }
         }

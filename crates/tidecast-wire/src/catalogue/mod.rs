@@ -30,6 +30,7 @@ use crate::network_map::NetworkMap;
 use crate::packet::reference_digest;
 use crate::secret::Secret;
 use crate::serials::RevokedSerials;
+use crate::studio::{CopyId, Studio};
 use crate::time::FleetTime;
 use crate::title_id::TitleNumber;
 use crate::token::TokenKeys;
@@ -139,6 +140,9 @@ pub struct Title {
     pub release_at: Option<u64>,
     /// Whether the operator has taken it down.
     pub withdrawn: bool,
+    /// The studio that sent its bytes, unless edges serve it from the [common](CopyId::common) copy.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub studio: Option<Arc<Studio>>,
 }
 
 impl Title {
@@ -153,7 +157,13 @@ impl Title {
             first_group: None,
             release_at: None,
             withdrawn: false,
+            studio: None,
         }
+    }
+
+    /// The copy that edges serve it from.
+    pub fn copy(&self) -> CopyId {
+        CopyId { studio: self.studio.as_ref().map(|studio| studio.id), layout: self.layout }
     }
 }
 
@@ -168,11 +178,12 @@ impl PartialEq for Title {
             first_group: _,
             release_at,
             withdrawn,
+            studio,
         } = self;
         self.id() == other.id()
             && (layout, plan, incarnation) == (&other.layout, &other.plan, &other.incarnation)
-            && (reference, release_at, withdrawn)
-                == (&other.reference, &other.release_at, &other.withdrawn)
+            && (reference, release_at, withdrawn, studio)
+                == (&other.reference, &other.release_at, &other.withdrawn, &other.studio)
     }
 }
 

@@ -24,6 +24,7 @@ impl Title {
             first_group: None,
             release_at,
             withdrawn: true,
+            studio: None,
         }
     }
 

@@ -4,6 +4,7 @@
 //! plan as it reads it, so the result must depend on nothing but the title, and must never change.
 
 use std::net::IpAddr;
+use std::sync::Arc;
 
 use serde::Deserialize;
 
@@ -11,6 +12,7 @@ use super::layers::LINE_SHARE;
 use super::{Plan, Title};
 use crate::layout::Layout;
 use crate::secret::Secret;
+use crate::studio::Studio;
 
 /// The fastest stripe ran at a quarter of the fastest line or more, unless links had no room.
 const LINE_OVER_STRIPE: u64 = 4;
@@ -26,6 +28,7 @@ pub(super) struct StoredTitle {
     first_group: Option<IpAddr>,
     release_at: Option<u64>,
     withdrawn: bool,
+    studio: Option<Arc<Studio>>,
 }
 
 #[derive(Deserialize)]
@@ -62,6 +65,7 @@ impl TryFrom<StoredTitle> for Title {
             first_group,
             release_at,
             withdrawn,
+            studio: stored.studio,
         })
     }
 }

@@ -30,6 +30,7 @@ pub fn reference_digest(layout: &Layout, plan: &Plan) -> [u8; 32] {
         first_group: None,
         release_at: None,
         withdrawn: false,
+        studio: None,
     };
     let (start, end) = (FleetTime::default(), FleetTime::default());
     let epoch = Epoch { sequence: SEQUENCE, start, end, secret: public };

@@ -35,6 +35,7 @@ mod several_titles;
 mod sources;
 mod stopped;
 mod stray_keys;
+mod studio_names;
 mod studios;
 mod temporary_rows;
 mod tokens;

@@ -11,6 +11,7 @@ use crate::builds::{bases, builds_in, install_of, publish_small, titles};
 use crate::harness::{Running, Workdir, wait_for};
 use crate::library::options_of;
 use crate::rollbacks::put_back;
+use crate::studio_names::issue_as_0_6;
 
 fn assert_installs(work: &Workdir, build: &str) {
     work.run(&format!("get --fleet fleet {build} -o {build} --early"));
@@ -118,14 +119,12 @@ fn studios_stay_apart_whatever_their_names_and_after_a_revocation() {
     }
 }
 
-/// A fleet whose folder has gone back to before it issued a studio, which has published the `build`.
-fn forget_studio(studio: &str, build: Option<&str>) -> (Workdir, Running) {
+/// A fleet whose folder has gone back to before version 0.6 issued a studio, which has the `build`.
+fn forget_studio(studio: &str, build: &str) -> (Workdir, Running) {
     let (work, up) = Workdir::with_fleet();
     put_back(&work, "fleet/certificates.toml", "backup");
-    work.run(&format!("certificate issue-studio --fleet fleet {studio} --dir forgotten"));
-    if let Some(build) = build {
-        publish_small(&work, build, "--hold");
-    }
+    issue_as_0_6(&work, studio, "forgotten");
+    publish_small(&work, build, "--hold");
     put_back(&work, "backup", "fleet/certificates.toml");
     (work, up)
 }
@@ -133,7 +132,7 @@ fn forget_studio(studio: &str, build: Option<&str>) -> (Workdir, Running) {
 #[test]
 fn a_folder_that_has_forgotten_a_studio_gives_nobody_its_names() {
     let issue = |studio| format!("certificate issue-studio --fleet fleet {studio} --dir {studio}");
-    let (work, mut up) = forget_studio("hawk-forge", Some("hawk-forge-1"));
+    let (work, mut up) = forget_studio("hawk-forge", "hawk-forge-1");
     publish_small(&work, "kite-1", "");
     let refuse_both = || {
         work.refuse(&issue("hawk"), "a studio hawk-forge");
@@ -146,13 +145,4 @@ fn a_folder_that_has_forgotten_a_studio_gives_nobody_its_names() {
     work.run(&issue("kite"));
     work.run(&(issue("hawk-forge") + " --no-other-studio"));
     work.refuse(&(issue("hawk") + " --no-other-studio"), "would overlap");
-}
-
-/// A known issue: nothing but the folder had a record of that studio.
-#[test]
-#[should_panic(expected = "both were issued")]
-fn a_forgotten_studio_keeps_its_names_though_it_has_used_none() {
-    let (work, _up) = forget_studio("hawk-forge", None);
-    let issued = work.start("certificate issue-studio --fleet fleet hawk --dir hawk").end();
-    assert!(!issued.success(), "both were issued");
 }

@@ -84,6 +84,25 @@ fn a_relay_serves_as_it_fills_and_takes_each_block_once() {
 }
 
 #[test]
+fn a_relay_serves_a_studios_title_to_players_and_not_to_the_studio() {
+    Bridge::run("192.0.2.", "/24", |bridge| {
+        let (work, _edge) = start_fleet(bridge, "1GB");
+        work.run("certificate issue-studio --fleet fleet game --dir ci");
+        let hash = work.write("file", OBJECT as usize);
+        work.run("publish --fleet ci file --name game-1");
+        let _relay = bridge.on_new_host(RELAYS[0], || start_relay(&work, RELAYS[0]));
+        wait_to_hold(&work, 0, &["game-1"]);
+        for (host, folder, is_relayed) in [(11, "ci", false), (12, "fleet", true)] {
+            let before = bridge.bytes(RELAYS[0], SENT);
+            let get = format!("get --fleet {folder} game-1 -o {host} --unicast-only");
+            bridge.on_new_host(host, || work.start(&get)).succeed();
+            assert_eq!(work.hash(&host.to_string()), hash);
+            assert_eq!(bridge.bytes(RELAYS[0], SENT) - before > OBJECT / 4, is_relayed, "{folder}");
+        }
+    });
+}
+
+#[test]
 fn a_full_relay_trades_an_idle_title_for_an_older_one_in_demand() {
     Bridge::run("192.0.2.", "/24", |bridge| {
         let (work, _edge) = start_fleet(bridge, "12MB");

@@ -1,6 +1,9 @@
 //! What a studio's certificate can and can't do.
 
+use std::collections::BTreeSet;
 use std::fs;
+use std::io::Write;
+use std::path::PathBuf;
 
 use rustix::process::Signal;
 use serde_json::Value;
@@ -91,38 +94,35 @@ fn it_can_neither_see_nor_change_anything_else() {
     );
 }
 
+/// An edge gives up on an upload after 30 s, so these wait side by side.
 #[test]
-fn a_hash_does_not_tell_whether_the_edges_have_its_object() {
+fn a_hash_neither_lists_anothers_object_nor_tells_whether_the_edges_have_it() {
     let (work, _up) = two_studios();
+    work.run("certificate issue-studio --fleet fleet other --dir other");
     let (listed, uploaded) = (work.publish("rival-file", 50_000), work.write("secret", 50_001));
+    // This stops between the upload and the listing.
     work.refuse("publish --fleet fleet secret --name rival-live", "is a branch");
+    let (of_studio, absent) = (work.write("theirs", 50_002), work.write("absent", 50_003));
+    work.run("publish --fleet other theirs --name other-file");
     let client = Client::new(&FleetDir::open(work.path("ci")).unwrap()).unwrap();
-    let absent = work.write("absent", 50_002);
-    for (hash, length) in [(&listed, 50_000), (&uploaded, 50_001), (&absent, 50_002)] {
+    let answer = |hash: &str, length| {
         let layout = Layout::new(hash.parse().unwrap(), length, 14).unwrap();
-        let answer = client.publish_held(layout, "game-x".parse().unwrap(), Default::default());
-        let answer = answer.unwrap_err().to_string();
-        assert!(answer.contains("no proof that you have the file"), "{length}: {answer}");
-    }
+        let listed = client.publish_held(layout, "game-x".parse().unwrap(), Default::default());
+        listed.expect_err("it listed another's object").to_string()
+    };
+    let answers = std::thread::scope(|scope| {
+        [(&listed, 50_000), (&uploaded, 50_001), (&of_studio, 50_002), (&absent, 50_003)]
+            .map(|(hash, length)| scope.spawn(move || answer(hash, length)))
+            .map(|thread| thread.join().unwrap())
+    });
+    assert!(answers[0].contains("edge 0 has 0 of 4 blocks"), "{}", answers[0]);
+    assert!(answers.iter().all(|answer| *answer == answers[0]), "{answers:?}");
     work.write("empty", 0);
     work.run("publish --fleet ci empty --name game-empty --unchecked");
 }
 
 #[test]
-fn a_hash_is_not_enough_to_list_anothers_upload() {
-    let (work, _up) = two_studios();
-    let hash = work.write("secret", 50_000);
-    // This stops between the upload and the listing.
-    work.refuse("publish --fleet fleet secret --name rival-live", "is a branch");
-    let client = Client::new(&FleetDir::open(work.path("ci")).unwrap()).unwrap();
-    let layout = Layout::new(hash.parse().unwrap(), 50_000, 14).unwrap();
-    let listed = client.publish_held(layout, "game-stolen".parse().unwrap(), Default::default());
-    let refusal = listed.expect_err("it listed another's upload").to_string();
-    assert!(refusal.contains("no proof that you have the file"), "{refusal}");
-}
-
-#[test]
-fn nor_is_all_but_one_byte_of_the_file() {
+fn all_but_one_byte_of_a_file_is_not_enough_to_list_it() {
     let (work, _up) = two_studios();
     work.write("secret", 500_000);
     work.refuse("publish --fleet fleet secret --name rival-live", "is a branch");
@@ -154,7 +154,7 @@ fn only_all_of_the_secret_lists_it(work: &Workdir) {
     let client = Client::new(&FleetDir::open(work.path("ci")).unwrap()).unwrap();
     let listed = client.publish(&guess, "game-x".parse().unwrap(), Default::default(), &mut swap);
     let refusal = listed.expect_err("it listed another's upload").to_string();
-    assert!(refusal.contains("not those of its hash"), "{refusal}");
+    assert!(refusal.contains("changed"), "{refusal}");
     work.run("publish --fleet ci secret --name game-x");
 }
 
@@ -200,9 +200,7 @@ fn a_studios_folder_works_after_up_has_started_again() {
     });
 }
 
-/// A known issue. Edges store an object once, whoever lists it.
 #[test]
-#[should_panic(expected = "it did not have to send the file")]
 fn it_cannot_tell_that_the_edges_hold_a_file_of_anothers() {
     const LENGTH: usize = 8_000_000;
     let mut has_sent_it = false;
@@ -222,4 +220,75 @@ fn it_cannot_tell_that_the_edges_hold_a_file_of_anothers() {
         has_sent_it = carried() - before >= LENGTH;
     });
     assert!(has_sent_it, "it did not have to send the file");
+}
+
+/// The folders of an edge's whole copies of an object, with the common one first.
+fn copies(work: &Workdir, edge: u16, hash: &str) -> Vec<PathBuf> {
+    let all = fs::read_dir(work.path(&format!("fleet/edge-{edge}/data/objects/v1"))).unwrap();
+    let is_whole_copy = |path: &PathBuf| {
+        path.file_name().unwrap().to_str().unwrap().starts_with(hash) && path.extension().is_none()
+    };
+    BTreeSet::from_iter(all.map(|entry| entry.unwrap().path()).filter(is_whole_copy))
+        .into_iter()
+        .collect()
+}
+
+#[test]
+fn each_studios_copy_is_spread_healed_served_and_freed_by_itself() {
+    let (work, up) = two_studios();
+    work.run("certificate issue-studio --fleet fleet other --dir other");
+    let hash = work.publish("rival-file", 3_000_000);
+    work.run("publish --fleet ci rival-file --name game-file");
+    work.run("publish --fleet ci rival-file --name game-twin");
+    work.run("publish --fleet other rival-file --name other-file");
+    let wait_for_copies = |count| {
+        wait_for("the copies", || (0..3).all(|edge| copies(&work, edge, &hash).len() == count));
+    };
+    wait_for_copies(3);
+    let (lost, rotten) = (copies(&work, 0, &hash), copies(&work, 1, &hash));
+    for (lost, rotten) in lost.iter().zip(&rotten).skip(1) {
+        fs::remove_dir_all(lost).unwrap();
+        fs::File::options()
+            .write(true)
+            .open(rotten.join("data"))
+            .unwrap()
+            .write_all(b"rot")
+            .unwrap();
+    }
+    let _up = work.restart(up);
+    wait_for_copies(3);
+    for title in ["rival-file", "other-file", "game-twin"] {
+        work.run(&format!("withdraw --fleet fleet {title}"));
+    }
+    wait_for_copies(1);
+    // A repeat checks the title's copy, whoever sent that.
+    work.run("publish --fleet fleet rival-file --name game-file");
+    wait_for("the mended copy", || {
+        fs::read(copies(&work, 1, &hash)[0].join("data")).ok()
+            == fs::read(work.path("rival-file")).ok()
+    });
+    wait_for_copies(1);
+    work.run("get --fleet fleet game-file -o copy");
+    assert_eq!(work.hash("copy"), hash);
+}
+
+#[test]
+fn a_title_in_the_common_copy_stays_there_until_it_is_withdrawn() {
+    let (work, _up) = two_studios();
+    let hash = work.publish("game-old", 50_000);
+    work.run("publish --fleet fleet game-old --name rival-file");
+    wait_for("the common copy", || copies(&work, 0, &hash).len() == 1);
+    assert!(
+        work.run("publish --fleet ci game-old --name game-old --json")
+            .contains("\"repeated\": true")
+    );
+    assert_eq!(copies(&work, 0, &hash).len(), 1);
+    work.run("withdraw --fleet ci game-old");
+    let client = Client::new(&FleetDir::open(work.path("ci")).unwrap()).unwrap();
+    let old = client.list().unwrap().into_iter().find(|it| it.name.as_str() == "game-old").unwrap();
+    assert_eq!(old.held_by, [], "it saw that another title keeps the bytes");
+    work.run("publish --fleet ci game-old --name game-old");
+    wait_for("its own copy", || copies(&work, 0, &hash).len() == 2);
+    work.run("get --fleet fleet game-old -o copy");
+    assert_eq!(work.hash("copy"), hash);
 }

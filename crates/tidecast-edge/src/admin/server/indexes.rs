@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use tidecast_fleet::{Edit, Error, Intent, Place, Stamp};
 use tidecast_store::StoredObject;
-use tidecast_wire::layout::Layout;
+use tidecast_wire::studio::CopyId;
 
 use super::{SEED_INTERVAL, Server};
 
@@ -46,7 +46,7 @@ impl Server {
                 }
                 if let Ok(Some(_)) = self.fleet.index(object).await {
                     offered.insert(object);
-                } else if let Some(bytes) = self.read_whole(layout).await {
+                } else if let Some(bytes) = self.read_whole(title.copy().stored()).await {
                     indexes.push((object, bytes));
                 }
             }
@@ -64,10 +64,10 @@ impl Server {
         }
     }
 
-    async fn read_whole(&self, layout: Layout) -> Option<Bytes> {
-        let copy: Arc<StoredObject> = self.store.object(&layout)?;
+    async fn read_whole(&self, id: CopyId) -> Option<Bytes> {
+        let copy: Arc<StoredObject> = self.store.object(&id)?;
         let read = move |block| Some(copy.read(block, Vec::new()).ok()?.data().to_vec());
-        let all = move || (0..layout.blocks()).map(read).collect::<Option<Vec<_>>>();
+        let all = move || (0..id.layout.blocks()).map(read).collect::<Option<Vec<_>>>();
         Some(tokio::task::spawn_blocking(all).await.ok()??.concat().into())
     }
 }

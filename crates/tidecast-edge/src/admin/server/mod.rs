@@ -24,7 +24,7 @@ use super::finished::Finished;
 use super::maintenance::{LONGEST_LOCK, LOST_LOCK};
 use super::protocol::{
     Answer, Detail, Done, Edited, Entries, Failure, Head, Locked, Lockout, Network, Offered,
-    Recognised, Report, Request, Revocations, TimeOfDay, TrustedKeys, WORST_LINKS,
+    Recognised, Report, Request, Revocations, Studios, TimeOfDay, TrustedKeys, WORST_LINKS,
 };
 use super::{EdgeReport, TitleStatus, VERSION};
 use crate::Stats;
@@ -32,7 +32,6 @@ use crate::totals::{self, finished, finished_file};
 
 mod archive;
 mod branches;
-mod claims;
 mod copies;
 mod indexes;
 mod losses;
@@ -74,7 +73,6 @@ pub async fn serve(
         first_token_keys,
         drain,
         maintenance,
-        claims: Default::default(),
         copies: Default::default(),
         loss: Default::default(),
     });
@@ -110,7 +108,6 @@ struct Server {
     first_token_keys: TokenKeys,
     drain: watch::Sender<bool>,
     maintenance: Mutex<()>,
-    claims: claims::Claims,
     copies: copies::Kept,
     loss: losses::Finding,
 }
@@ -278,20 +275,31 @@ impl Server {
             Request::RemoveTokenKey { stamp, key } => {
                 confirm(send, self.change_token_keys(stamp, Edit::RemoveTokenKey(key))).await
             }
+            Request::Studios {} => {
+                let studios = fleet.committed().studios.values().cloned().collect();
+                reply(send, Ok(Studios { studios })).await
+            }
+            Request::AddStudio { stamp, studio, in_place_of } => {
+                confirm(send, self.edit(stamp, Edit::AddStudio { studio, in_place_of })).await
+            }
             Request::Prepare { name, length, channels } => {
                 reply(send, self.prepare(name, length, channels).await).await;
             }
-            Request::Hold { name, layout, proof } => {
+            Request::Hold { name, layout } => {
+                let copy = self.copy_for(caller, Some(&name), layout);
                 tokio::select! {
-                    () = self.hold(&name, layout, proof.map(|it| it.whole), send) => {}
+                    () = self.hold(&name, copy, send) => {}
                     _ = receive.read_to_end(0) => {}
                 }
             }
-            Request::Upload { layout, runs } => {
-                let done = self.upload(layout, &runs, send, receive).await;
+            Request::Upload { name, layout, runs } => {
+                let copy = self.copy_for(caller, name.as_ref(), layout);
+                let done = self.upload(copy, &runs, send, receive).await;
                 reply(send, done).await;
             }
-            Request::Keep { layout } => reply(send, self.keep(layout).await).await,
+            Request::Keep { name, layout } => {
+                reply(send, self.keep(self.copy_for(caller, name.as_ref(), layout)).await).await
+            }
             Request::Publish { stamp, name, layout, options, index } => {
                 reply(send, self.publish(stamp, (name, caller), layout, (options, index)).await)
                     .await;
@@ -376,8 +384,9 @@ impl Server {
                 "this command is too old to read the fleet's history. Upgrade it to Tidecast {VERSION}"
             )));
         }
-        if caller.role() == Some(Role::Studio) {
-            self.check_studio(&caller.prefix(), request)?;
+        if let Some(studio) = caller.studio() {
+            studios::check_call(&studio, request)?;
+            self.admit_studio(studio, request).await?;
         }
         Ok(())
     }

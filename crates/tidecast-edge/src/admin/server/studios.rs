@@ -1,64 +1,80 @@
 //! What a studio's certificate may do: see and change the names with its prefix, and nothing else.
 
+use futures_util::FutureExt;
+use tidecast_fleet::{Edit, Format, Stamp};
 use tidecast_trust::Certificate;
-use tidecast_wire::ids::{Name, ObjectId};
-use tidecast_wire::layout::Layout;
+use tidecast_wire::ids::Name;
 use tidecast_wire::pass::{Bearer, Pass};
-use tidecast_wire::proof::ProvenBlock;
+use tidecast_wire::studio::Studio;
 
-use super::{Server, refused};
+use super::{Server, agreed, refused};
 use crate::admin::finished::Finished;
 use crate::admin::protocol::{Answer, Failure, Passed, Report, Request, Titles};
 use crate::admin::{EdgeReport, TitleStatus};
 
-impl Server {
-    /// A call that is not listed here is refused. No answer depends on what the edges have of an
-    /// object until the caller has shown a block of it, which a hash alone does not give.
-    pub(super) fn check_studio(&self, prefix: &str, request: &Request) -> Answer<()> {
-        let own = |name: &Name| match name.as_str().starts_with(prefix) {
-            true => Ok(()),
-            false => Err(refused(format!(
-                "this certificate is only for names that start with {prefix:?}"
-            ))),
-        };
-        const UNPROVEN: &str = "it has no proof that you have the file";
-        // Another edge may have the claim, or this one once the caller's hold is back.
-        let require = |is_so: bool| is_so.then_some(()).ok_or(Failure::NotNow(UNPROVEN.into()));
-        match request {
-            // Only the holder of a private key can ask about it.
-            Request::IsByTokenKey { .. } => Ok(()),
-            Request::Ready {} | Request::Head {} | Request::TimeOfDay {} | Request::Members {} => {
-                Ok(())
-            }
-            // Their answers have only the studio's own.
-            Request::Titles { .. }
-            | Request::Figures {}
-            | Request::Copies { .. }
-            | Request::Branches { .. }
-            | Request::Pass { .. } => Ok(()),
-            Request::Prepare { name, .. }
-            | Request::Reschedule { name, .. }
-            | Request::Withdraw { name, .. } => own(name),
-            Request::GiveProduct { names, .. } => names.iter().try_for_each(own),
-            Request::SetBranch { name, to, .. } => {
-                own(name).and(to.iter().try_for_each(|next| own(&next.build)))
-            }
-            Request::Upload { layout, .. } | Request::Keep { layout } => {
-                require(self.claims.is_open(prefix, layout))
-            }
-            Request::Hold { name, layout, proof } => {
-                own(name)?;
-                let shown = proof.as_ref().filter(|it| is_last_block(layout, &it.last_block));
-                shown.map(drop).ok_or_else(|| refused(UNPROVEN))
-            }
-            Request::Publish { name, layout, .. } => {
-                own(name).and(require(self.claims.is_open(prefix, layout)))?;
-                require(self.claims.is_proven(name, layout))?;
-                let absent = || Failure::NotNow("it has no whole copy".into());
-                self.store.object(layout).map(drop).ok_or_else(absent)
-            }
-            _ => Err(refused("a studio's certificate does not allow that")),
+/// A call that is not listed here is refused.
+pub(super) fn check_call(studio: &Studio, request: &Request) -> Answer<()> {
+    let own = |name: &Name| match studio.owns(name) {
+        true => Ok(()),
+        false => Err(refused(format!(
+            "this certificate is only for names that start with {:?}",
+            studio.prefix()
+        ))),
+    };
+    match request {
+        // Only the holder of a private key can ask about it.
+        Request::IsByTokenKey { .. } => Ok(()),
+        Request::Ready {} | Request::Head {} | Request::TimeOfDay {} | Request::Members {} => {
+            Ok(())
         }
+        // Their answers have only the studio's own.
+        Request::Titles { .. }
+        | Request::Figures {}
+        | Request::Copies { .. }
+        | Request::Branches { .. }
+        | Request::Pass { .. } => Ok(()),
+        Request::Prepare { name, .. }
+        | Request::Hold { name, .. }
+        | Request::Publish { name, .. }
+        | Request::Reschedule { name, .. }
+        | Request::Withdraw { name, .. } => own(name),
+        Request::GiveProduct { names, .. } => names.iter().try_for_each(own),
+        Request::SetBranch { name, to, .. } => {
+            own(name).and(to.iter().try_for_each(|next| own(&next.build)))
+        }
+        // Without a name, they are about the studio's own copy.
+        Request::Upload { name, .. } | Request::Keep { name, .. } => name.iter().try_for_each(own),
+        _ => Err(refused("a studio's certificate does not allow that")),
+    }
+}
+
+impl Server {
+    /// Refuses a studio whose names the history has given to another. It adds one that the history lacks, as it was
+    /// issued while the fleet was down, by an earlier release, or since the backup that the archive was restored from.
+    pub(super) async fn admit_studio(&self, studio: Studio, request: &Request) -> Answer<()> {
+        let state = self.fleet.committed();
+        state.check_studio(&studio).map_err(refused)?;
+        let moves_bytes = matches!(
+            request,
+            Request::Hold { .. }
+                | Request::Upload { .. }
+                | Request::Keep { .. }
+                | Request::Publish { .. }
+        );
+        if state.format < Format::V0_7 {
+            // An edge of 0.6 would fill a studio's copy from any that it has of the object.
+            return match moves_bytes {
+                true => agreed(self.fleet.require(Format::V0_7).boxed()).await,
+                false => Ok(()),
+            };
+        }
+        // Neither a call that must work in an outage nor a rollback waits for this.
+        let can_wait = request.needs_confirmed_caller() && !request.is_urgent();
+        if can_wait && !state.has_studio(&studio) {
+            let edit = Edit::AddStudio { studio, in_place_of: Vec::new() };
+            agreed(self.edit(Stamp::new(state.head), edit)).await?;
+        }
+        Ok(())
     }
 
     /// This edge's health, and its copies and counts of the caller's titles.
@@ -90,32 +106,15 @@ impl Server {
     }
 }
 
-fn is_last_block(layout: &Layout, proven: &[u8]) -> bool {
-    match layout.blocks().checked_sub(1) {
-        Some(last) => ProvenBlock::prove(layout, last, proven.to_vec()).is_ok(),
-        None => layout.object() == ObjectId::of_nothing(),
-    }
-}
-
 /// Those of `titles` that the caller may see.
 pub(super) fn visible(mut titles: Vec<TitleStatus>, caller: &Certificate) -> Answer<Titles> {
     let prefix = caller.prefix();
     titles.retain(|title| title.name.as_str().starts_with(&prefix));
-    Ok(Titles { titles })
-}
-
-#[cfg(test)]
-mod tests {
-    use tidecast_wire::proof::{lone_block_hash, prove_all};
-
-    use super::*;
-
-    #[test]
-    fn only_the_true_last_block_is_evidence() {
-        let bytes = [7; 40_000];
-        let layout = Layout::new(lone_block_hash(&bytes), 40_000, 14).unwrap();
-        let last = prove_all(&layout, &bytes).unwrap().pop().unwrap().into_buffer();
-        assert!(is_last_block(&layout, &last));
-        assert!(!is_last_block(&layout, &[]) && !is_last_block(&layout, &vec![7; last.len()]));
+    if caller.studio().is_some() {
+        // A common copy may outlast a title because another has the same bytes.
+        for title in titles.iter_mut().filter(|title| title.withdrawn) {
+            (title.held_by, title.damaged_on) = Default::default();
+        }
     }
+    Ok(Titles { titles })
 }

@@ -5,11 +5,9 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures_util::future::OptionFuture;
 use quinn::{RecvStream, SendStream};
 use tidecast_fleet::{Edit, Error, Intent, Rejection, Stamp};
 use tidecast_sender::plan;
-use tidecast_store::Possession;
 use tidecast_trust::Certificate;
 use tidecast_wire::catalogue::{Provider, Title};
 use tidecast_wire::ids::{BlockIndex, EdgeId, Name, ObjectId};
@@ -17,6 +15,7 @@ use tidecast_wire::layout::{BLOCK_LOG2, Layout};
 use tidecast_wire::product::Product;
 use tidecast_wire::proof::lone_block_hash;
 use tidecast_wire::secret::Secret;
+use tidecast_wire::studio::CopyId;
 use tokio::sync::Notify;
 use tokio::time::sleep;
 
@@ -51,24 +50,31 @@ impl Server {
         Ok(Prepared { block_log2, edges: self.edges(), existing, index, revoked })
     }
 
-    pub(super) async fn hold(
+    /// The copy that a publish under a name fills: that of the title if it is up, and otherwise the caller's own.
+    pub(super) fn copy_for(
         &self,
-        name: &Name,
+        caller: &Certificate,
+        name: Option<&Name>,
         layout: Layout,
-        proof: Option<Possession>,
-        send: &mut SendStream,
-    ) {
-        let hold = match self.store.hold(layout).await {
+    ) -> CopyId {
+        match name.and_then(|name| self.title(name)) {
+            Some(title) if !title.withdrawn && title.layout.stored() == layout => {
+                title.copy().stored()
+            }
+            _ => CopyId { studio: caller.studio().map(|studio| studio.id), layout },
+        }
+    }
+
+    pub(super) async fn hold(&self, name: &Name, copy: CopyId, send: &mut SendStream) {
+        let hold = match self.store.hold(copy).await {
             Ok(hold) => hold,
             Err(error) => return reply::<Done>(send, Err(refused(error))).await,
         };
         let check = hold.check();
-        let claim = proof.map(|proof| self.claims.open(name.clone(), layout, proof));
-        let judge = OptionFuture::from(claim.as_ref().map(|claim| claim.judge(&self.store)));
         let report = async {
             let mut told = None;
             loop {
-                let state = claim.iter().fold(check.state(), |copy, claim| claim.qualify(copy));
+                let state = check.state();
                 if told.as_ref() != Some(&state) {
                     reply(send, Ok(told.insert(state))).await;
                 }
@@ -77,22 +83,22 @@ impl Server {
         };
         // A command that exits may leave its stream to time out, which must not delay a withdrawal.
         let release = async {
-            let listed = |title: &Arc<Title>| title.layout.stored() == layout && !title.withdrawn;
+            let listed = |title: &Arc<Title>| title.copy().stored() == copy && !title.withdrawn;
             let mut catalogues = self.fleet.catalogue();
             let _ = catalogues.wait_for(|now| now.titles.get(name).is_some_and(listed)).await;
             drop(hold);
         };
-        tokio::join!(check.run(), judge, report, release);
+        tokio::join!(check.run(), report, release);
     }
 
     pub(super) async fn upload(
         &self,
-        layout: Layout,
+        copy: CopyId,
         runs: &[Range<BlockIndex>],
         send: &mut SendStream,
         from: &mut RecvStream,
     ) -> Answer<Done> {
-        let hold = self.store.hold(layout).await.map_err(refused)?;
+        let hold = self.store.hold(copy).await.map_err(refused)?;
         let moved = Notify::new();
         let mut waiting = pin!(hold.turn(|| moved.notify_one()));
         let turn = loop {
@@ -109,10 +115,10 @@ impl Server {
     }
 
     /// The end of a hold starts a copy's grace again.
-    pub(super) async fn keep(&self, layout: Layout) -> Answer<Done> {
-        let has_it = || self.store.object(&layout).ok_or_else(|| refused("it has no whole copy"));
+    pub(super) async fn keep(&self, copy: CopyId) -> Answer<Done> {
+        let has_it = || self.store.object(&copy).ok_or_else(|| refused("it has no whole copy"));
         has_it()?;
-        let _hold = self.store.hold(layout).await.map_err(refused)?;
+        let _hold = self.store.hold(copy).await.map_err(refused)?;
         has_it().map(|_| Done {})
     }
 
@@ -127,6 +133,13 @@ impl Server {
         if let Some(product) = intent.indexes.first().and_then(|index| Product::stated_in(index)) {
             self.check_may_state(&product, caller)?;
         }
+        // A studio's own copy is its proof that it has more than the hash. Another edge may have that copy.
+        let studio = caller.studio().map(Arc::new);
+        if studio.is_some()
+            && self.store.object(&self.copy_for(caller, Some(&name), layout)).is_none()
+        {
+            return Err(Failure::NotNow("it has no whole copy".into()));
+        }
         let title = match self.title(&name) {
             // A repeat. The log still has the last word, since this edge's catalogue may lag.
             Some(title) if title.layout.stored() == layout => {
@@ -134,7 +147,9 @@ impl Server {
             }
             _ => self.new_title(layout, options).await?,
         };
-        let outcome = self.edit_with(stamp, Edit::Publish(name.clone(), title), intent).await;
+        let outcome = self
+            .edit_with(stamp, Edit::Publish(name.clone(), Title { studio, ..title }), intent)
+            .await;
         if let Err(Error::Rejected(Rejection::GroupsTaken(other))) = &outcome
             && !other.as_str().starts_with(&caller.prefix())
         {
