@@ -14,6 +14,7 @@ use crate::process::{Daemon, MemoryLimit, pin};
 use crate::provider::{Provider, SERVER};
 use crate::results::Figures;
 use crate::table::{Client, Home, Neighbour};
+use crate::title::{Title, size_of};
 
 /// For the client and its page cache.
 const MEMORY: u64 = 512 << 20;
@@ -31,7 +32,10 @@ pub fn measure(
     cores: &[usize],
 ) -> Result<Figures> {
     pin(&cores[cores.len() - 1..])?;
-    let (sh, size) = (Shell::new()?, home.size.0 as f64);
+    let (sh, title) = (Shell::new()?, home.title()?);
+    let original = provider.original(&title)?;
+    // Every program's stretch is over the same bytes: those of the rival's file or archive.
+    let (size, bare) = (size_of(&original)? as f64, size_of(&provider.served(&title))? as f64);
     let (port, address) = provider.next_home(home.relay);
     let drive = Drive::mount(&folder.join("disk"))?;
     let line =
@@ -46,7 +50,12 @@ pub fn measure(
     sh.set_var("PROVIDER", served);
     sh.set_var("SERVER", SERVER);
     sh.set_var("TOKEN", folder.join("token"));
-    sh.set_var("TITLE", home.size.0.to_string());
+    sh.set_var("TITLE", title.name());
+    sh.set_var("KIND", if home.game.is_some() { "folder" } else { "file" });
+    sh.change_dir(&drive.path);
+    if let Some(base) = title.base() {
+        install_untimed(&sh, client, &base)?;
+    }
 
     if let Some(tcp) = &home.tcp {
         provider.server.enter();
@@ -60,8 +69,8 @@ pub fn measure(
         sh.set_var("LD_PRELOAD", library);
     }
 
-    let ideal_s = size * 8.0 / home.line.0 as f64;
-    let limit = (30.0 + WORST_STRETCH * ideal_s).to_string();
+    let line_s = |bytes: f64| bytes * 8.0 / home.line.0 as f64;
+    let limit = (30.0 + WORST_STRETCH * line_s(size)).to_string();
     let game = Game::start(&provider.server, &line.home, &address)?;
     let _neighbour = home
         .beside
@@ -76,28 +85,19 @@ pub fn measure(
             )
         })
         .transpose()?;
-    let meter = Meter::start();
+    let meter = Meter::start()?;
 
     pin(&cores[..home.cores.min(cores.len())])?;
     let memory = MemoryLimit::new(MEMORY)?;
     let members = memory.members();
-    sh.change_dir(&drive.path);
     let confined = cmd!(
         sh,
         "unshare --mount --propagation slave sh -c {CONFINE} - {members} {folder}/meminfo
         timeout -k 5 {limit} time -o {folder}/usage -f '%U %S %M'"
     );
-    let name = match client {
-        Client::Get => "get",
-        Client::Unicast => "unicast",
-        Client::Rust => "rust",
-        Client::C => "c",
-        Client::Gateway => "gateway",
-        Client::Curl => "peer",
-    };
     drive.slow_to(home.disk);
     let began = Instant::now();
-    let output = script(confined, name).ignore_status().output()?;
+    let output = script(confined, function_of(client)).ignore_status().output()?;
     let (took, disk, lag) = (began.elapsed(), drive.stop_timing(), game.end());
     let reading = meter.end()?;
     let line_time = home.emulate.as_ref().map_or(took, |emulation| emulation.line_time(took));
@@ -109,29 +109,58 @@ pub fn measure(
         output.status,
         said.lines().last().unwrap_or("")
     );
-    let received = reading.bytes as f64 / size;
+    let received = reading.bytes as f64 / bare;
     ensure!(
-        received >= 1.0,
+        received >= 1.0 || home.game.is_some(),
         "only {received:.2} of the title crossed the line, so its zeros were not fetched"
     );
-    let title = provider.title(home.size.0);
-    cmd!(sh, "cmp {title} copy").read().context("the copy is wrong")?;
+    cmd!(sh, "diff -rq -x .tidecast {original} copy").read().context("the copy is wrong")?;
 
     let usage = sh.read_file(folder.join("usage"))?;
     let usage: Vec<f64> = usage.split_whitespace().map(str::parse).collect::<Result<_, _>>()?;
-    let mut figures = vec![
-        ("Stretch", line_time.as_secs_f64() / ideal_s),
+    let mut figures = Figures::new();
+    if title.base().is_none() {
+        figures
+            .extend([("Stretch", line_time.as_secs_f64() / line_s(bare)), ("Received", received)]);
+    }
+    if home.game.is_some() {
+        figures.extend([("Seconds", took.as_secs_f64()), ("MB", reading.bytes as f64 / 1e6)]);
+    }
+    figures.extend([
         ("CPU s/GB", (usage[0] + usage[1]) * 1e9 / size),
         ("MiB", usage[2] / 1024.0),
-        ("Received", received),
         ("Written", disk.written as f64 / size),
         ("Read", disk.read as f64 / size),
         ("Disk busy", disk.busy.div_duration_f64(took)),
-    ];
+    ]);
     let wait = (began + took).saturating_duration_since(reading.last_busy);
     figures.extend(home.beside.is_none().then_some(("Last wait, s", wait.as_secs_f64())));
     figures.extend(lag.map(|lag| ("Lag, ms", lag * 1e3)));
     Ok(figures)
+}
+
+/// Gives the home the build that it is to update, as its client would have left that some days ago.
+fn install_untimed(sh: &Shell, client: Client, base: &Title) -> Result<()> {
+    for title in Vec::from_iter(base.lineage()).iter().rev() {
+        script(cmd!(sh, "env"), function_of(client))
+            .env("TITLE", title.name())
+            .ignore_stderr()
+            .read()?;
+    }
+    cmd!(sh, "sync --file-system copy").read()?;
+    cmd!(sh, "vmtouch -qe copy").read()?;
+    Ok(())
+}
+
+fn function_of(client: Client) -> &'static str {
+    match client {
+        Client::Get => "get",
+        Client::Unicast => "unicast",
+        Client::Rust => "rust",
+        Client::C => "c",
+        Client::Gateway => "gateway",
+        Client::Curl => "peer",
+    }
 }
 
 fn script<'a>(wrapper: Cmd<'a>, function: &str) -> Cmd<'a> {

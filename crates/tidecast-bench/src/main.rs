@@ -11,6 +11,7 @@ mod provider;
 mod results;
 mod schedule;
 mod table;
+mod title;
 
 use std::num::NonZeroUsize;
 use std::os::unix::process::CommandExt;
@@ -43,7 +44,7 @@ struct Arguments {
     /// How many measurements may share a core. More than one suits only slow lines
     #[arg(long, default_value = "1")]
     per_core: NonZeroUsize,
-    /// The title's size in every home, such as 48GB [default: each row's own]
+    /// The size in every home that gets a file, such as 48GB [default: each row's own]
     #[arg(long)]
     size: Option<Size>,
     /// Add the crowds that take long or need many cores
@@ -55,6 +56,9 @@ struct Arguments {
     /// The rows
     #[arg(long, value_name = "FILE", default_value = "crates/tidecast-bench/table.toml")]
     table: PathBuf,
+    /// Where `scripts/games` has put the games
+    #[arg(long, value_name = "FOLDER", default_value = "target/games")]
+    games: PathBuf,
     /// Also write every measurement here
     #[arg(long, value_name = "FILE")]
     json: Option<PathBuf>,
@@ -75,9 +79,10 @@ fn main() -> Result<()> {
     // Shared, so that a disk which is unmounted here also leaves the other consoles' namespaces.
     let sh = Shell::new()?;
     cmd!(sh, "mount --make-shared -t tmpfs none /mnt").read()?;
-    let Arguments { clients, runs, per_core, seed, json, .. } = arguments;
+    let Arguments { clients, runs, per_core, seed, json, games, .. } = arguments;
+    let (games, folder) = (std::path::absolute(games)?, "/mnt".into());
     let [homes, crowds] =
-        Schedule { builds, clients, runs, per_core, seed, folder: "/mnt".into() }.run(&table)?;
+        Schedule { builds, clients, runs, per_core, seed, games, folder }.run(&table)?;
 
     for (heading, measurements) in [("Home", &homes), ("Crowd", &crowds)] {
         if !measurements.is_empty() {
@@ -115,6 +120,6 @@ fn chosen_rows(arguments: &Arguments) -> Result<Table> {
         table.homes.len() + table.crowds.len() > 0,
         "no row's name starts with any of {rows:?}"
     );
-    table.homes.iter_mut().for_each(|home| home.size = size.unwrap_or(home.size));
+    table.homes.iter_mut().for_each(|home| home.size = home.size.and(size.or(home.size)));
     Ok(table)
 }

@@ -24,13 +24,14 @@ pub struct Reading {
 
 impl Meter {
     /// Watches this thread's `eth0`.
-    pub fn start() -> Self {
+    pub fn start() -> Result<Self> {
+        let earlier = received_bytes()?;
         let (end, ended) = mpsc::channel();
         let thread = thread::spawn(move || {
             let mut reading = Reading { bytes: 0, last_busy: Instant::now() };
             loop {
                 let is_last = ended.recv_timeout(TICK) != Err(RecvTimeoutError::Timeout);
-                let before = std::mem::replace(&mut reading.bytes, received_bytes()?);
+                let before = std::mem::replace(&mut reading.bytes, received_bytes()? - earlier);
                 if reading.bytes - before >= BUSY_BYTES {
                     reading.last_busy = Instant::now();
                 }
@@ -39,7 +40,7 @@ impl Meter {
                 }
             }
         });
-        Self { end, thread }
+        Ok(Self { end, thread })
     }
 
     pub fn end(self) -> Result<Reading> {

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::{self, Read};
 use std::net::Ipv4Addr;
+use std::os::unix::fs::symlink;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU16, Ordering};
 use std::thread::sleep;
@@ -16,6 +17,7 @@ use xshell::{Shell, cmd};
 
 use crate::drive::Drive;
 use crate::process::Daemon;
+use crate::title::{Title, size_of};
 
 /// Addresses are from 198.18.0.0/15, which RFC 2544 keeps for benchmarks. Its upper half has the relay.
 pub const SERVER: &str = "198.18.0.1";
@@ -31,9 +33,17 @@ link = [
 /// A title's other bytes are zeros, which cost a console as much as any and take no room in a [`Drive`].
 const RANDOM_BYTES: u64 = 32 << 20;
 
+/// Homes share a provider if they agree on its fastest line, which decides a title's layers, and on a relay.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Offer {
+    pub fastest_bps: u64,
+    pub relay: bool,
+}
+
 pub struct Provider {
     pub tidecast: PathBuf,
     pub folder: PathBuf,
+    games: PathBuf,
     pub bridge: NetworkNamespace,
     pub server: NetworkNamespace,
     homes: AtomicU16,
@@ -42,13 +52,12 @@ pub struct Provider {
 }
 
 impl Provider {
-    /// Each title is named by its size.
     pub fn start(
         tidecast: &Path,
         folder: &Path,
-        sizes: &BTreeSet<u64>,
-        fastest_bps: u64,
-        relay: bool,
+        games: &Path,
+        titles: &BTreeSet<Title>,
+        offer: Offer,
     ) -> Result<Self> {
         let store = Drive::mount(&folder.join("store"))?;
         let (sh, folder) = (Shell::new()?, store.path.clone());
@@ -62,6 +71,7 @@ impl Provider {
         let mut provider = Self {
             tidecast: tidecast.into(),
             folder,
+            games: games.into(),
             bridge,
             server,
             homes: AtomicU16::new(2),
@@ -69,18 +79,32 @@ impl Provider {
             _store: store,
         };
 
-        for size in sizes {
-            let mut title = File::create(provider.title(*size))?;
-            io::copy(&mut File::open("/dev/urandom")?.take(RANDOM_BYTES), &mut title)?;
-            title.set_len(*size)?;
+        for title in titles {
+            match title {
+                Title::File(size) => {
+                    let mut file = File::create(provider.served(title))?;
+                    io::copy(&mut File::open("/dev/urandom")?.take(RANDOM_BYTES), &mut file)?;
+                    file.set_len(*size)?;
+                }
+                Title::Build(build) => symlink(build.archive(games)?, provider.served(title))?,
+            }
         }
         provider.start_nginx(&sh)?;
-        provider.start_fleet(&sh, sizes, fastest_bps, relay)?;
+        provider.start_fleet(&sh, titles, offer)?;
         Ok(provider)
     }
 
-    pub fn title(&self, size: u64) -> PathBuf {
-        self.folder.join(size.to_string())
+    /// The file or folder that is published.
+    pub fn original(&self, title: &Title) -> Result<PathBuf> {
+        match title {
+            Title::File(_) => Ok(self.served(title)),
+            Title::Build(build) => build.folder(&self.games),
+        }
+    }
+
+    /// What nginx sends for a title.
+    pub fn served(&self, title: &Title) -> PathBuf {
+        self.folder.join(title.name())
     }
 
     /// A name for a new home's port on the bridge, and its address.
@@ -104,12 +128,10 @@ impl Provider {
     fn start_fleet(
         &mut self,
         sh: &Shell,
-        sizes: &BTreeSet<u64>,
-        fastest_bps: u64,
-        relay: bool,
+        titles: &BTreeSet<Title>,
+        Offer { fastest_bps, relay }: Offer,
     ) -> Result<()> {
-        let Self { tidecast, folder, .. } = self;
-        let (tidecast, folder) = (&*tidecast, &*folder);
+        let (tidecast, folder) = (&self.tidecast.clone(), &self.folder.clone());
         cmd!(sh, "{tidecast} init --dir fleet --backbone 200Gbit --interface eth0 {SERVER}")
             .read()?;
         let edge = cmd!(sh, "{tidecast} edge --config fleet/edge-0/edge.toml");
@@ -123,8 +145,18 @@ impl Provider {
         }
         sh.write_file("map.toml", map)?;
         cmd!(sh, "{tidecast} network set --fleet fleet map.toml").read()?;
-        for title in sizes.iter().map(u64::to_string) {
-            cmd!(sh, "{tidecast} publish --fleet fleet {title} --name {title}").read()?;
+        let mut bytes = 0;
+        for title in titles {
+            let (original, name) = (self.original(title)?, title.name());
+            let from = title.base().map(|base| format!("--from={}", base.name()));
+            let mut publish =
+                cmd!(sh, "{tidecast} publish --fleet fleet {original} --name {name} {from...}");
+            // Unlike the flag, this suits a release that knows of no products too.
+            if let Title::Build(build) = title {
+                publish = publish.env("TIDECAST_PRODUCT", &build.game);
+            }
+            publish.read()?;
+            bytes += size_of(&original)?;
         }
         if !relay {
             return Ok(());
@@ -135,15 +167,14 @@ impl Provider {
         self.daemons.push(Daemon::start(relay, &folder.join("relay.log"))?);
         self.server.enter();
         // It fills at 1 Gbit/s if it has the CPU, and is allowed ten times as long.
-        let deadline =
-            Instant::now() + Duration::from_secs(60 + sizes.iter().sum::<u64>() / 12_500_000);
+        let deadline = Instant::now() + Duration::from_secs(60 + bytes / 12_500_000);
         loop {
             let status =
                 cmd!(sh, "{tidecast} status --fleet fleet --json").ignore_status().output()?;
             if serde_json::from_slice::<Value>(&status.stdout)?["relays"][0]["titles"]
                 .as_array()
                 .map_or(0, Vec::len)
-                == sizes.len()
+                == titles.len()
             {
                 return Ok(());
             }

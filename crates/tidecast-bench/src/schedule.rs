@@ -1,6 +1,6 @@
 //! Runs as many measurements at once as there are cores for, each on its own.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
 use std::thread::{self, Scope, ScopedJoinHandle};
@@ -9,7 +9,7 @@ use anyhow::Result;
 use tempfile::TempDir;
 
 use crate::process::{Cores, Lease, pin};
-use crate::provider::Provider;
+use crate::provider::{Offer, Provider};
 use crate::results::{Figures, Measurement};
 use crate::table::{Client, Home, Table};
 use crate::{crowd, home};
@@ -22,14 +22,12 @@ pub struct Schedule {
     pub runs: u64,
     pub per_core: NonZeroUsize,
     pub seed: Option<u64>,
+    pub games: PathBuf,
     pub folder: PathBuf,
 }
 
-/// Homes share a provider if they agree on its fastest line, which decides a title's layers, and on a relay.
-type Offer = (u64, bool);
-
 fn offer(home: &Home) -> Offer {
-    (home.line.0.max(USUAL_FASTEST_BPS), home.relay)
+    Offer { fastest_bps: home.line.0.max(USUAL_FASTEST_BPS), relay: home.relay }
 }
 
 impl Schedule {
@@ -71,7 +69,7 @@ impl Schedule {
         Ok(thread::scope(|scope| {
             let mut started = Vec::new();
             for row in (0..self.runs).flat_map(|_| rows) {
-                for &(build, client) in &programs {
+                for &(build, client) in programs.iter().filter(|it| row.suits(it.1)) {
                     let provider = &providers[&(build, offer(row))];
                     let label = self.label(&format!("{client:?}").to_lowercase(), build);
                     let get = move |folder: &Path, own: &[usize]| {
@@ -101,13 +99,12 @@ impl Schedule {
                 for wanted in rows.iter().map(offer) {
                     let start = move || {
                         pin(cores)?;
-                        let sizes = rows
-                            .iter()
-                            .filter(|row| offer(row) == wanted)
-                            .map(|row| row.size.0)
-                            .collect();
+                        let mut titles = BTreeSet::new();
+                        for row in rows.iter().filter(|row| offer(row) == wanted) {
+                            titles.extend(row.title()?.lineage());
+                        }
                         let folder = TempDir::new_in(&self.folder)?.keep();
-                        Provider::start(build, &folder, &sizes, wanted.0, wanted.1)
+                        Provider::start(build, &folder, &self.games, &titles, wanted)
                     };
                     starting.entry((number, wanted)).or_insert_with(|| scope.spawn(start));
                 }

@@ -51,12 +51,10 @@ impl Drive {
             cmd!(sh, "losetup --find --show --direct-io=on --sector-size 4096 {image}").read()?;
         let settings = Path::new("/sys/block").join(device.trim_start_matches("/dev/"));
         let drive = Self { path: path.into(), settings, queue, image, _session: session };
-        let mounted = cmd!(
-            sh,
-            "mkfs.ext4 -q -m 0 -N 4096 -J size=128 -E nodiscard,lazy_journal_init=1 {device}"
-        )
-        .read()
-        .and_then(|_| cmd!(sh, "mount -o noinit_itable,noatime {device} {path}").read());
+        let mounted =
+            cmd!(sh, "mkfs.ext4 -q -m 0 -J size=128 -E nodiscard,lazy_journal_init=1 {device}")
+                .read()
+                .and_then(|_| cmd!(sh, "mount -o noinit_itable,noatime {device} {path}").read());
         // The kernel puts this off until the file system is unmounted, however this process ends.
         cmd!(sh, "losetup --detach {device}").read()?;
         mounted?;
