@@ -5,8 +5,8 @@ use std::ops::Range;
 use std::time::Duration;
 
 use tidecast_console::TimeSpent;
-use tidecast_report::ConsoleMonitor;
 use tidecast_report::record::{ConsoleRecord, Outcome, Revocation};
+use tidecast_report::{ConsoleMonitor, RecoveryWatch};
 use tidecast_wire::ids::ChannelId;
 use tidecast_wire::time::Time;
 
@@ -19,6 +19,7 @@ pub(super) struct RecordBuilder {
     release: Duration,
     record: ConsoleRecord,
     monitor: Option<ConsoleMonitor>,
+    recovery: Option<RecoveryWatch>,
     /// When the download returned, or was killed and not yet started again.
     stopped: Option<Duration>,
     returned: bool,
@@ -41,12 +42,22 @@ impl RecordBuilder {
             record,
             decode_wait: Duration::ZERO,
             monitor,
+            recovery: None,
             stopped,
             returned,
             received_bytes,
             joined,
             epochs,
         }
+    }
+
+    /// Has it time the console's recovery, by what [`Self::holds`] is told.
+    pub fn watching(self, recovery: RecoveryWatch) -> Self {
+        Self { recovery: Some(recovery), ..self }
+    }
+
+    pub fn holds(&mut self, at: Time, bytes: u64) {
+        self.recovery.iter_mut().for_each(|recovery| recovery.note(at - self.zero, bytes));
     }
 
     pub fn waited_with(&mut self, packets: u64) {
@@ -173,6 +184,8 @@ impl RecordBuilder {
         let download_end = self.stopped.filter(|_| self.returned || killed_for_good).unwrap_or(end);
         record.observations =
             self.monitor.map(|monitor| monitor.observations(download_end)).unwrap_or_default();
+        let is_complete = record.outcome == Outcome::Complete;
+        record.recovery = self.recovery.and_then(|it| it.finish(download_end, is_complete));
         record.end = if record.outcome == Outcome::Revoked { end } else { download_end };
         if killed_for_good && record.outcome == Outcome::Unfinished {
             record.outcome = Outcome::Killed;

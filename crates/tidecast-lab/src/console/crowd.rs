@@ -7,6 +7,7 @@ use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use rustix::process::Signal;
+use tidecast_report::RecoveryWatch;
 use tidecast_report::record::ConsoleRecord;
 use tidecast_report::scenario::{Action, Event};
 
@@ -86,8 +87,11 @@ impl Crowd {
         while let Some(number) =
             self.to_come.pop_if(|next| population.consoles[*next as usize].arrives <= now)
         {
-            let object = &self.launch.scenario.objects[population.consoles[number as usize].object];
-            let builder = RecordBuilder::new(number, self.clock.zero, object.release_at);
+            let (scenario, console) =
+                (&self.launch.scenario, &population.consoles[number as usize]);
+            let release = scenario.objects[console.object].release_at;
+            let builder = RecordBuilder::new(number, self.clock.zero, release)
+                .watching(RecoveryWatch::new(scenario, console.line_bps));
             self.arrived.insert(number, Console::new(builder));
             self.active.insert(number);
             self.launcher.launch(number);
@@ -324,8 +328,12 @@ impl Console {
     }
 
     fn catch_up(&mut self, event_log: &std::path::Path) -> io::Result<()> {
-        self.read_up_to =
-            event_log::read(event_log, self.read_up_to, |at, note| self.builder.add(at, note))?;
+        self.read_up_to = event_log::read(event_log, self.read_up_to, |at, note| {
+            if let LogEntry::Received(bytes) = note {
+                self.builder.holds(at, bytes);
+            }
+            self.builder.add(at, note);
+        })?;
         Ok(())
     }
 }

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use tidecast_fabric::{GameCounters, LineCounters, VideoCounters};
 
 use crate::monitor::Observations;
+use crate::recovery::Recovery;
 
 /// One console, over all of its processes.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -54,6 +55,8 @@ pub struct ConsoleRecord {
     /// From [`ConsoleMonitor::observations`](crate::ConsoleMonitor::observations), at the end of the download. A
     /// revoked console's download ends when it is told so.
     pub observations: Observations,
+    /// What the scenario's events cost it.
+    pub recovery: Option<Recovery>,
     /// If it was revoked.
     pub revocation: Option<Revocation>,
     /// Where its time went, in seconds by cause, as its library tells it.

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use super::console::{ConsoleRecord, Outcome, Revocation};
 use crate::monitor::Observations;
 use crate::population::{ConsoleKind, Population};
+use crate::recovery::Recovery;
 
 /// Counts keep this many leading bits, and so are within 0.4%.
 const KEPT_BITS: u32 = 8;
@@ -37,6 +38,8 @@ pub struct SummaryRecords {
     counts: [Vec<u16>; 6],
     connections: Vec<Vec<(u32, u16)>>,
     observations: Vec<Observations>,
+    /// The times until it was back, and that it lost.
+    recoveries: Vec<Option<[u16; 2]>>,
     /// By console, for the few that have them.
     revocations: BTreeMap<u32, Revocation>,
     time_spent: BTreeMap<u32, BTreeMap<String, f32>>,
@@ -71,6 +74,8 @@ impl SummaryRecords {
             let mut seen = record.observations.rounded_up(COARSE);
             seen.first_block = seen.first_block.map(|at| COARSE * units(at, COARSE));
             all.observations.push(seen);
+            let steps = |seconds: f32| (seconds / COARSE.as_secs_f32()).ceil() as u16;
+            all.recoveries.push(record.recovery.map(|it| [it.back_s, it.lost_s].map(steps)));
             all.revocations.extend(record.revocation.map(|revocation| (number, revocation)));
             all.time_spent.extend(Some((number, record.time_spent)).filter(|it| !it.1.is_empty()));
         }
@@ -112,6 +117,10 @@ impl SummaryRecords {
                 queue_delay: Duration::from_micros(100 * count(5)?),
                 connections: self.connections.get(row)?.iter().map(connection).collect(),
                 observations,
+                recovery: self.recoveries.get(row)?.map(|steps| {
+                    let [back_s, lost_s] = steps.map(|it| (COARSE * it.into()).as_secs_f32());
+                    Recovery { back_s, lost_s }
+                }),
                 revocation,
                 time_spent: self.time_spent.remove(&number).unwrap_or_default(),
                 ..ConsoleRecord::default()

@@ -54,6 +54,7 @@ tables! {
         channels: Channels,
         promises: Promises,
         fabric: Fabric,
+        recovery: Recoveries,
         lost_edge: LostEdge,
         healthy_hosts: SomeHosts,
         set_aside: SomeHosts,
@@ -74,8 +75,10 @@ tables! {
     Crowd {
         stretch: Percentiles, total: u64, complete: u64, refusals: u64, unicast_share: f64,
         longest_wait_s: f64, queue_delay_s: f64, rival_share: f64, membership_changes_per_s: f64,
-        game: Games, video: Videos, unheard_s: f64,
+        game: Games, video: Videos, unheard_s: f64, recovery: Recoveries,
     }
+    /// The consoles that were downloading through some event.
+    Recoveries { consoles: u64, back_s: Percentiles, lost_s: Percentiles }
     /// One link, over all of its copies.
     Link {
         multicast_bytes: u64, unicast_bytes: u64, upstream_bytes: u64, queue_drops: u64,
@@ -182,6 +185,7 @@ impl Figures {
                 unchecked_packets: merged.packets.unchecked.values().sum(),
                 missing_hosts: u64::from(merged.hosts) - merged.hosts_heard.len() as u64,
             },
+            recovery: Recoveries::new(&all),
             lost_edge: LostEdge::new(rows),
             healthy_hosts: SomeHosts::new(merged, healthy, rows),
             set_aside: SomeHosts::new(merged, merged.machines.set_aside(), rows),
@@ -277,9 +281,21 @@ impl Crowd {
             queue_delay_s: median(rows, |row| row.queue_delay_s),
             rival_share: median(rows, |row| row.rival_share),
             membership_changes_per_s: per_second(rows, |row| row.membership_changes),
+            recovery: Recoveries::new(rows),
             game: Games::new(rows),
             video: Videos::new(rows),
             unheard_s: longest(rows.iter().map(|row| row.unheard_s)),
+        }
+    }
+}
+
+impl Recoveries {
+    fn new(rows: &[&Row]) -> Self {
+        let counted = || timed(rows).filter(|row| row.stretch.is_some());
+        Self {
+            consoles: counted().filter(|row| row.back_s.is_some()).count() as u64,
+            back_s: Percentiles::new(counted().filter_map(|row| row.back_s)),
+            lost_s: Percentiles::new(counted().filter_map(|row| row.lost_s)),
         }
     }
 }

@@ -77,6 +77,10 @@ pub struct Row {
     pub longest_silence_s: f64,
     /// The longest time with no new block, less excused time.
     pub longest_wait_s: f64,
+    /// The longest that it took, from an event's end, to be back at its earlier rate.
+    pub back_s: Option<f64>,
+    /// The most progress that an event cost it.
+    pub lost_s: Option<f64>,
     /// Refusals that it got.
     pub refusals: u32,
     /// Its private memory at its peak.
@@ -192,6 +196,8 @@ impl Row {
             unheard_s: to_micros(8.0 * record.unheard_bytes as f64 / console.line_bps as f64),
             longest_silence_s: to_micros(seen.longest_silence(|gap| effects.excused(gap))),
             longest_wait_s: to_micros(seen.longest_wait(|gap| effects.excused(gap))),
+            back_s: record.recovery.map(|it| to_micros(it.back_s.into())),
+            lost_s: record.recovery.map(|it| to_micros(it.lost_s.into())),
             refusals: seen.refusals,
             peak_private_bytes: record.peak_private_bytes,
             revoked_s: revocation.map(|revocation| seconds(revocation.asked)),

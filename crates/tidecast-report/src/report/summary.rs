@@ -42,6 +42,16 @@ impl fmt::Display for Report {
             "  unicast    {all} of all bytes, and {with_multicast} in homes with multicast"
         )?;
         writeln!(f, "  waiting    at most {:.1} s for a block", consoles.longest_wait_s)?;
+        let recovery = &figures.recovery;
+        if recovery.consoles > 0 {
+            let [p50, p99, max] =
+                [recovery.back_s.p50, recovery.back_s.p99, recovery.back_s.max].map(time);
+            let lost = time(recovery.lost_s.max);
+            writeln!(
+                f,
+                "  back       at rate after a median {p50}, p99 {p99}, last {max}, with at most {lost} lost"
+            )?;
+        }
         let fabric = &figures.fabric;
         if fabric.late_packets > 0 {
             let (late, all) = (grouped(fabric.late_packets), grouped(fabric.packets));

@@ -51,6 +51,17 @@ fn what_a_link_does_not_carry_does_not_count_and_unicast_takes_the_same_line() {
 }
 
 #[test]
+fn both_kinds_tell_what_a_cut_link_cost_them() {
+    let cut = events(&["at = '10s'; do = 'loss'; link = 'backbone'; loss = 1; for = '4s'"]);
+    let lab = Lab::new(&format!("{}whole = 2\n{cut}", small_scenario(1, "24MiB", "120s")));
+    lab.command("run scenario.toml --out out").output().unwrap();
+    assert_eq!(lab.figure("recovery.consoles"), 12.0);
+    for row in lab.rows_with("complete") {
+        assert!(row["lost_s"].as_f64() > Some(3.0), "{row}");
+    }
+}
+
+#[test]
 fn the_libraries_that_consoles_ship_have_no_entry_for_summaries() {
     let has_entry = |package| {
         let words = ["tree", "--offline", "--edges=normal", "--format={f}", "--package", package];

@@ -7,7 +7,7 @@ use std::time::Duration;
 use tidecast_fabric::{Arrived, PacketCount, SummaryLines};
 use tidecast_receiver::summary::{GroupCount, Light, Slice, Summary};
 use tidecast_receiver::{Client, Config, Decoded, Event, Holdings, Output};
-use tidecast_report::{ConsoleKind, Population, Scenario};
+use tidecast_report::{ConsoleKind, Population, RecoveryWatch, Scenario};
 use tidecast_trust::{FLEET_SERVER_NAME, TokenIssuer};
 use tidecast_wire::block_set::BlockSet;
 use tidecast_wire::code::{Coding, Generation, MAX_COLUMNS, ROW_BYTES};
@@ -73,6 +73,9 @@ impl SummaryConsole {
             seed: rand::random(),
         };
         let mut builder = RecordBuilder::new(number, zero, object.release_at);
+        if console.kind == ConsoleKind::Summary {
+            builder = builder.watching(RecoveryWatch::new(&setup.scenario, console.line_bps));
+        }
         builder.add(zero + console.arrives, LogEntry::Started);
         Self {
             builder,
@@ -218,6 +221,8 @@ impl SummaryConsole {
             Output::Event(Event::Progress(_)) if !self.has_opened => self.has_opened = true,
             Output::Event(Event::Progress(progress)) => {
                 self.builder.add(now, LogEntry::Received(progress.received_bytes));
+                // Its ledger counts rows only now and then.
+                self.builder.holds(now, progress.multicast_bytes + progress.unicast_bytes);
                 if !self.is_light() {
                     self.builder.delivered(progress.proven_bytes.saturating_sub(self.held));
                 }
