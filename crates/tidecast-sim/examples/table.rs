@@ -1,6 +1,6 @@
 //! The fixed table of lines, homes, disks and links, on the virtual clock.
 //!
-//!     cargo run --release -p tidecast-sim --example table -- [--help]
+//!     cargo run -p tidecast-sim --example table -- [--help]
 
 use std::fs;
 use std::num::NonZero;

@@ -21,10 +21,9 @@ const COLUMNS: [&str; 11] = [
 ];
 
 /// Figures that only the JSON file, the targets and the ledgers show.
-const UNPRINTED: [&str; 9] = [
+const UNPRINTED: [&str; 8] = [
     "mean",
     "best_mean",
-    "tail_over_best",
     "over_best_p99",
     "cache_p50",
     "cache_p99",

@@ -69,7 +69,9 @@ const OF_RUNS: &[Figure<Figures>] = &[
     ("refusals", Of::Sum, |it| (it.refusals > 0).then_some(it.refusals as f64)),
     ("neighbours_keep", Of::Rank(0), |it| it.neighbours_keep),
     ("neighbours_percent", Of::Mean, |it| Some(100.0 * it.neighbours_keep?)),
-    ("tail_over_best", Of::GeometricMean, |it| Some(it.tail_over_best())),
+    ("tail_over_best", Of::GeometricMean, |it| {
+        (it.downloads.len() > 2).then(|| it.tail_over_best())
+    }),
     ("regained_slowest_s", Of::Mean, |it| {
         it.downloads.iter().filter_map(|it| it.regained).max_by(f64::total_cmp)
     }),

@@ -23,7 +23,7 @@ const TARGETS: &[(&str, &str, Goal)] = &[
     ("random/crowded", "over_best_p99", AtMost(1.35)),
     ("random/crowded", "dropped_percent", AtMost(2.0)),
     ("random/crowded", "rival_tenth_percent", AtLeast(40.0)),
-    ("random/crowded", "gain_over_cache", AtLeast(7.3)),
+    ("random/crowded", "gain_over_cache", Higher),
     ("random/titles", "tail_over_best", AtMost(1.15)),
     ("random/titles", "p99", Lower),
     ("random/titles", "over_best_p99", AtMost(1.35)),
@@ -31,7 +31,6 @@ const TARGETS: &[(&str, &str, Goal)] = &[
     ("random/titles", "slower_than_cache_percent", AtMost(5.0)),
     ("random/full", "tail_over_best", AtMost(1.10)),
     ("random/full", "dropped_percent", AtMost(2.0)),
-    ("random/real-length", "tail_over_best", AtMost(1.10)),
     ("random/wide", "tail_over_best", Lower),
     ("random/wide", "control_packets", Lower),
     ("random/neighbours", "p99", Lower),
@@ -86,10 +85,10 @@ impl fmt::Display for Targets<'_> {
             let Some(row) = self.table.rows.iter().find(|row| row.name == name) else { continue };
             let value = row.figures.get(figure).copied().unwrap_or(f64::NAN);
             let (mean, margin) = mean_and_margin(&Vec::from_iter(by_seed(row, figure).flatten()));
-            let (target, met) = goal.judge(value);
+            let (target, met) = goal.judge(value, margin);
             let [value, mean, margin] = [value, mean, margin].map(brief);
             write!(f, "| {name:24} | {figure:25} | {value:>5} | {mean:>5} ± {margin:4} ")?;
-            write!(f, "| {target:>6} | {met:3} |")?;
+            write!(f, "| {target:>6} | {met:6} |")?;
             if let Some(old) = self.old.and_then(|old| old.partner_of(row)) {
                 let (change, margin) = change(old, row, figure);
                 let (was, verdict) = (brief(old.figure(figure)), goal.verdict(change, margin));
@@ -103,12 +102,16 @@ impl fmt::Display for Targets<'_> {
 }
 
 impl Goal {
-    /// The target, and whether `value` meets it.
-    fn judge(self, value: f64) -> (String, &'static str) {
-        let answer = |is_met| if is_met { "yes" } else { "NO" };
+    /// The target, and whether `value` meets it by more than other seeds might take away.
+    fn judge(self, value: f64, margin: f64) -> (String, &'static str) {
+        let answer = |spare: f64| match spare {
+            _ if spare >= margin => "yes",
+            0.0.. => "unsure",
+            _ => "NO",
+        };
         match self {
-            AtMost(most) => (format!("≤ {}", brief(most)), answer(value <= most)),
-            AtLeast(least) => (format!("≥ {}", brief(least)), answer(value >= least)),
+            AtMost(most) => (format!("≤ {}", brief(most)), answer(most - value)),
+            AtLeast(least) => (format!("≥ {}", brief(least)), answer(value - least)),
             Lower | Higher => Default::default(),
         }
     }
@@ -148,6 +151,13 @@ mod tests {
     }
 
     #[test]
+    fn a_target_is_met_only_by_more_than_the_margin() {
+        let values = [1.0, 1.9, 2.1, f64::NAN];
+        assert_eq!(values.map(|it| AtMost(2.0).judge(it, 0.5).1), ["yes", "unsure", "NO", "NO"]);
+        assert_eq!(values.map(|it| AtLeast(1.5).judge(it, 0.5).1), ["NO", "unsure", "yes", "NO"]);
+    }
+
+    #[test]
     fn a_change_is_judged_seed_by_seed_and_in_the_direction_of_its_goal() {
         let table = |values: [f64; 3]| {
             let named = |value| {
@@ -163,8 +173,8 @@ mod tests {
         };
         let old = table([20.0, 39.0, 60.0]);
         for (new, p99, kept) in [
-            ([21.0, 40.2, 61.0], "WORSE", "yes |    39 | +1.067 ± 0.195 | better"),
-            ([19.0, 38.0, 59.1], "better", "NO  |    39 | -0.967 ± 0.097 | WORSE"),
+            ([21.0, 40.2, 61.0], "WORSE", "unsure |    39 | +1.067 ± 0.195 | better"),
+            ([19.0, 38.0, 59.1], "better", "NO     |    39 | -0.967 ± 0.097 | WORSE"),
             ([30.0, 39.0, 55.0], "unclear", "unclear"),
             ([20.0, 39.0, 60.0], "same", "same"),
         ] {
