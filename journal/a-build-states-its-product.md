@@ -58,6 +58,8 @@ The work folder used to go after each update, and now it stays. One that root ma
 
 - I first removed the label, an extended attribute, to leave one record. Then one bad sector in the record stopped a rollback, because an older index can't list a later build. The label is back, but it outlives the files, so it only names a build whose every byte is then checked.
 - A folder with no record was first adopted if it was more like a version than like anything else. Two games of one engine pass that test. It must now have every byte.
+- A folder first trusted any product in its record. But one slip, such as moving the wrong branch, would then be written into every player's folder, and outlast its correction. Only a product from the build's own index is final, and for any other the console asks the fleet again.
+- An update ended by removing the work folder if it was empty. With the record there, that try failed for a user who may only read the game.
 - Patches and `earlier` in old indexes look like statements, and are not: 0.6 chose them by name. A new index drops the inherited patches that lead outside its product.
 
 ## What is left

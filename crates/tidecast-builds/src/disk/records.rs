@@ -17,8 +17,8 @@ pub const RECORD: &str = ".tidecast/installed";
 const DRAFT: &str = ".tidecast/installed.new";
 /// How a record or a journal starts.
 pub const RECORD_MAGIC: &[u8] = b"tidecast install 1\n";
-/// The bits of a folder's mode that let others change it, and give new files its group.
-const SHARING: u32 = 0o2022;
+/// The bits of a folder's mode that let others change it, say how, and give new files its group.
+const SHARING: u32 = 0o3022;
 
 /// An extended attribute of the folder.
 const LABEL: &str = "user.tidecast.build";

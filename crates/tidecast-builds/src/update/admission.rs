@@ -1,6 +1,6 @@
 //! Decides whether the wanted build may take the folder, and which build the update starts from.
 //!
-//! Two builds that both have a product are versions of one game exactly when those are equal. If either has none,
+//! Two builds whose indexes both state a product are versions of one game exactly when those are equal. Otherwise
 //! only a statement links them: the fleet's, the studio's in an index, or the application's. Names, shared bytes and
 //! patches show nothing, since games share engines and old patches were made by guesswork.
 
@@ -49,14 +49,25 @@ impl Update<'_> {
                 self.start_from(manifest, false);
                 return if is_there { Ok(()) } else { self.start_from_likeliest() };
             }
-            // The record outlives a game whose files were deleted.
             if is_there {
                 return self.admit_beside(&recorded, relation);
+            }
+            // The record outlives a game whose files were deleted, but they may only have been changed.
+            if relation == Relation::AnotherGame && !self.request.replace {
+                return self.admit_unrecorded().map_err(|error| match error {
+                    Error::UnknownGame { .. } => self.refusal(&recorded, relation),
+                    error => error,
+                });
             }
         }
         if self.request.vouches_for_folder || self.request.replace {
             return self.start_from_likeliest();
         }
+        self.admit_unrecorded()
+    }
+
+    /// With nobody's word, only the folder's bytes can show that nothing is harmed.
+    fn admit_unrecorded(&mut self) -> Result<()> {
         match self.start_from_whole_version(&Manifest::default())? {
             true => Ok(()),
             false => self.check_nothing_clashes(),
@@ -113,16 +124,18 @@ impl Update<'_> {
     /// By all but the application's word.
     fn relation(&mut self, held: &Statement) -> Result<Relation> {
         let by = |is_same| if is_same { Relation::Version } else { Relation::AnotherGame };
-        if let Some((old, new)) = held.identity.product.as_ref().zip(self.identity.product.as_ref())
-        {
-            return Ok(by(old == new));
+        let products = held.identity.product.as_ref().zip(self.identity.product.as_ref());
+        let by_products = products.map(|(old, new)| by(old == new));
+        if held.identity.is_product_final && self.identity.is_product_final {
+            return Ok(by_products.unwrap_or(Relation::Unknown));
         }
-        let part = held.part.clone().or_else(|| self.part_that_gives(held));
-        // The fleet has said all that it knows of the wanted build itself.
-        if let Some(part) = part.filter(|part| *part != self.index.full)
-            && let Some(is_version) = self.site.source.is_version_of(&part)?
-        {
-            return Ok(by(is_version));
+        match held.part.clone().or_else(|| self.part_that_gives(held)) {
+            Some(part) if part == self.index.full => return Ok(Relation::Version),
+            Some(part) if let Some(is_version) = self.site.source.is_version_of(&part)? => {
+                return Ok(by(is_version));
+            }
+            _ if let Some(relation) = by_products => return Ok(relation),
+            _ => {}
         }
         let is_kin =
             held.family().any(|it| it == self.index.build || self.identity.kin.contains(&it));

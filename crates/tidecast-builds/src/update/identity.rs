@@ -20,6 +20,9 @@ pub struct Identity {
     pub kin: Vec<BuildId>,
     #[n(4)]
     pub product: Option<Product>,
+    /// Whether its own index states that. Any other word may be corrected later.
+    #[cbor(n(5), default)]
+    pub is_product_final: bool,
 }
 
 impl Identity {

@@ -133,6 +133,7 @@ impl<'a> Update<'a> {
             build: Some(index.full.owner.clone()),
             kin: index.kin.clone().unwrap_or_default(),
             product: index.product.clone().or(request.product.clone()),
+            is_product_final: index.product.is_some(),
         };
         let (is_preload, arriving) = (false, None);
         Ok(Self {

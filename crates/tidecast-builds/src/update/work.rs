@@ -161,7 +161,8 @@ impl Work {
             return Ok(());
         }
         [TAKEN, DRAFT, &self.0].into_iter().try_for_each(|path| remove_all(disk, path))?;
-        disk.change(WORK, Change::RemoveIfEmpty)
+        // It usually has the record, and a check may have no right even to try.
+        if disk.list(WORK)?.is_empty() { disk.change(WORK, Change::RemoveIfEmpty) } else { Ok(()) }
     }
 }
 

@@ -81,6 +81,21 @@ fn the_fleets_word_that_they_are_two_products_outweighs_all_others() {
 }
 
 #[test]
+fn a_product_that_was_given_by_mistake_binds_no_folder_once_it_is_corrected() {
+    for (slip, is_version) in [("hawk", true), ("game", false)] {
+        let mut studio = look_alikes("game");
+        let mut player = installed_by_0_6(&studio, 0);
+        for given in ["other", slip] {
+            player.request.product = given.parse().ok();
+            player.get_exactly(&studio, 0);
+        }
+        studio.versions.insert("kestrel-1.0", is_version);
+        assert_eq!(player.try_get(&studio, 1).is_ok(), is_version);
+        assert_eq!(player.tree(), studio.trees[usize::from(is_version)]);
+    }
+}
+
+#[test]
 fn builds_that_the_studio_has_declared_versions_replace_each_other_though_they_share_nothing() {
     let trees = ["demo", "data/main.pak", "remake"].map(|path| Tree::of(&[(path, 90_000)]));
     let studio =

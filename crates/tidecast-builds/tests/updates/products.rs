@@ -257,3 +257,27 @@ fn a_folder_whose_record_is_lost_is_rolled_back_by_its_label_while_that_is_true(
         }
     });
 }
+
+#[test]
+fn a_folder_is_checked_by_a_user_who_may_not_write_in_it() {
+    let _turn = take_turn();
+    let studio = shifted();
+    with_private_mounts(|| {
+        let home = TempDir::new().unwrap();
+        player(&home).get_exactly(&studio, 0);
+        // The record's stamps are then out of date too.
+        system(&format!("chmod -R a+rX {}", home.path().display()));
+        become_nobody();
+        player(&home).get_exactly(&studio, 0);
+    });
+}
+
+#[test]
+fn the_launchers_word_does_not_outweigh_a_record_though_every_file_has_been_changed() {
+    let [first, second] = [1, 2].map(|seed| Tree::default().file("main.pak", noise(seed, 9000)));
+    let studio = Studio::with_products(&[("a", "kestrel", &first), ("b", "hawk", &second)], 0);
+    let mut player = Player::with(&studio, 0);
+    player.damage("main.pak", 0);
+    vouch(&mut player, "hawk");
+    assert!(matches!(refusal(&mut player, &studio, 1), Error::AnotherGame(_)));
+}

@@ -1,6 +1,6 @@
 //! `tidecast set-product`, and which product a publisher means by a bare name.
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use clap::Args;
 use tidecast_builds::Product;
 use tidecast_edge::admin::TitleStatus;
@@ -25,7 +25,15 @@ impl SetProduct {
     pub fn run(self) -> Result<()> {
         self.fleet.change(|client| {
             let titles = client.committed_titles(None)?;
-            let product = qualify(&self.product, &self.names[0], &self.fleet.open()?, &titles)?;
+            let fleet = self.fleet.open()?;
+            let product = qualify(&self.product, &self.names[0], &fleet, &titles)?;
+            for name in &self.names {
+                let other = qualify(&self.product, name, &fleet, &titles)?;
+                ensure!(
+                    other == product,
+                    "that would be both {product} and {other}, so give each studio's by itself"
+                );
+            }
             let given = client.give_product(self.names.clone(), product.clone());
             let builds = given.with_context(|| format!("can't give the product {product}"))?;
             Ok(builds.iter().try_for_each(|build| say!("{build} is of the product {product}"))?)

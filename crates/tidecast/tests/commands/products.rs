@@ -71,6 +71,7 @@ fn a_product_is_its_studios_at_every_fleet_and_whoever_publishes() {
     ] {
         assert_eq!(publish_from(&work, folder, name, "")["product"], product, "{name}");
     }
+    work.refuse("set-product --fleet fleet game kestrel-1 hawk-1", "each studio's by itself");
     let theft = "publish --fleet hawk small --name hawk-3 --product kestrel/game";
     work.refuse(theft, "only for products that start with \"hawk/\"");
 
