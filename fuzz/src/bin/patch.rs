@@ -2,8 +2,8 @@
 
 #![no_main]
 
-use tidecast_builds::Index;
 use tidecast_builds::internals::{Copy, Draft, Extent, Kind, Manifest, Recipe, Table, compress};
+use tidecast_builds::{Index, Product};
 use tidecast_fuzz::{Edit, edited};
 
 /// Few names, so that paths and links often meet.
@@ -30,8 +30,11 @@ struct Input<'a> {
 libfuzzer_sys::fuzz_target!(|input: Input<'_>| {
     let mut title = [b"\x89tidecast build\r\n\x1a\0\x01", input.index].concat();
     title.resize(Index::MAX_BYTES as usize, 0);
+    let _never_panics = Product::stated_in(&title);
     if let Ok(index) = Index::decode(&title) {
         index.patches.iter().for_each(|patch| drop(patch.part.name()));
+        // Edges and consoles must agree on it.
+        assert_eq!(Product::stated_in(&title), index.product);
     }
 
     let Some(valid) = manifest(&input.entries) else { return };
