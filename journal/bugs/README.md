@@ -576,3 +576,5 @@ Each entry says how a bug showed, what caused it, what was tried and what the fi
 | [1440](bug-1440-uncopyable-file-replaced-a-save.md) | On a disk with no hard links, a file that can't be copied replaced a new save |
 | [1420](bug-1420-another-fleets-branch-deleted-the-game.md) | Another fleet's branch of the same name deleted the game |
 | [1530](bug-1530-simulated-map-had-wrong-parents.md) | The simulation gave edges a wrong map of a deep tree |
+| [1441](bug-1441-attribute-passed-for-a-failing-disk.md) | A changed attribute was called a failing disk |
+| [1442](bug-1442-names-that-windows-cannot-hold.md) | `publish` took names that Windows can't hold |

@@ -10,6 +10,7 @@ use std::sync::Arc;
 use rustix::fs::{Advice, CWD, fadvise};
 use tidecast_console::lease::{Lease, is_open_elsewhere};
 use tidecast_console::proof::{Proof, RUN, Stamp};
+use tidecast_console::watch::{Watch, is_idle};
 use tidecast_console::{
     BlockReader, BlockSet, Control, Layout, ObjectId, ProvenBlock, Sink, SinkError, WaitingBlocks,
     index_mark, is_disk_full, sync_folder_of,
@@ -36,8 +37,10 @@ pub struct InPlaceSink {
     is_atomic: bool,
     control: Control,
     repairs: u32,
-    /// The object that the file is, for as long as it has this stamp.
+    /// The object that the file is, for as long as it is not written after this stamp.
     verified: Option<(Layout, Stamp)>,
+    /// Of the file, since before its stamp was last taken.
+    watch: Watch,
 }
 
 /// One comparison of the file with every block.
@@ -65,6 +68,7 @@ impl InPlaceSink {
             control,
             repairs: 0,
             verified: None,
+            watch: Watch::default(),
         })
     }
 
@@ -84,14 +88,14 @@ impl InPlaceSink {
         let file = Arc::new(check_changeable(&self.path)?);
         self.waiting.prepare_for(layout.length().saturating_sub(compared.length()))?;
         // A program that opens it now waits until it is whole.
-        let _lease = match Lease::take(file.clone()) {
+        let lease = match Lease::take(file.clone()) {
             Err(error) if error.kind() == ErrorKind::WouldBlock => {
                 return Err(in_use("another program"));
             }
             Err(_) if self.is_atomic => return Err(io::Error::other("it may be in use")),
             lease => lease.ok(),
         };
-        if Stamp::of(&file)? != compared {
+        if !self.watch.vouches(compared, Some(Stamp::of(&file)?), || lease.is_some()) {
             let why = "another program changed or replaced the file meanwhile";
             return Err(io::Error::other(why));
         }
@@ -118,7 +122,8 @@ impl InPlaceSink {
     }
 
     /// The file's stamp, if the disk has the object.
-    fn prove(&self, layout: Layout) -> io::Result<Option<Stamp>> {
+    fn prove(&mut self, layout: Layout) -> io::Result<Option<Stamp>> {
+        self.watch = Watch::begin(&self.path);
         let (mut proof, mut hasher) = (Proof::begin(CWD, &self.path, None)?, blake3::Hasher::new());
         for offset in (0..proof.stamp().length()).step_by(RUN) {
             self.unless_cancelled()?;
@@ -126,7 +131,8 @@ impl InPlaceSink {
             hasher.update(bytes);
         }
         sync_folder_of(&self.path)?;
-        let is_right = hasher.finalize() == layout.object().0 && proof.holds(CWD, &self.path)?;
+        let is_right =
+            hasher.finalize() == layout.object().0 && proof.holds(&self.path, &self.watch)?;
         Ok(is_right.then_some(proof.stamp()))
     }
 
@@ -143,6 +149,7 @@ impl Sink for InPlaceSink {
     fn open(&mut self, layout: &Layout) -> Result<BlockSet, SinkError> {
         (self.round, self.verified) = (None, None);
         self.waiting.begin();
+        self.watch = Watch::begin(&self.path);
         let file = Arc::new(File::open(&self.path)?);
         // After a failed write, the cache has bytes that the disk lacks.
         let _ = (file.sync_all(), fadvise(&file, 0, None, Advice::DontNeed));
@@ -206,7 +213,8 @@ impl Sink for InPlaceSink {
 
     fn finish(&mut self) -> Result<(), SinkError> {
         let found = Stamp::at(CWD, &self.path)?;
-        match self.verified.filter(|(_, stamp)| found == Some(*stamp)) {
+        let is_unused = || File::open(&self.path).is_ok_and(|file| is_idle(&file.into()));
+        match self.verified.filter(|(_, stamp)| self.watch.vouches(*stamp, found, is_unused)) {
             Some((layout, _)) => Ok(self.waiting.finish(&layout)?),
             None => Err(io::Error::other("the file is not as it was proven").into()),
         }

@@ -1,10 +1,13 @@
 //! A file that is updated where it is. No fleet takes part.
 
+use std::cell::Cell;
 use std::fs::{self, File, Permissions};
 use std::io::ErrorKind;
 use std::os::unix::fs::PermissionsExt;
 use std::path::PathBuf;
+use std::time::Duration;
 
+use rustix::fs::{XattrFlags, setxattr};
 use rustix::thread::{CapabilitySet, CapabilitySets, capabilities, set_capabilities};
 use tempfile::TempDir;
 use tidecast_builds::InPlaceSink;
@@ -38,6 +41,34 @@ fn download(sink: &mut dyn Sink, bytes: &[u8]) -> Result<(), SinkError> {
     hand_over(sink, bytes, usize::MAX)?;
     assert!(sink.confirm()?);
     sink.finish()
+}
+
+#[test]
+fn an_indexer_that_keeps_setting_attributes_fails_no_download() {
+    let folder = TempDir::new_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let (path, marks) = (folder.path().join("game"), Cell::new(0u8));
+    let mark = || {
+        // A file's times move in steps of up to 10 ms.
+        std::thread::sleep(Duration::from_millis(30));
+        let files = [path.clone(), path.with_extension("partial")];
+        let value = [marks.replace(marks.get() + 1)];
+        let set = |file| setxattr(file, "user.indexer", &value, XattrFlags::empty()).is_ok();
+        assert!(files.map(set).contains(&true));
+    };
+    for (is_in_place, bytes) in [(false, OLD), (false, OLD), (true, NEW)] {
+        let mut sink: Box<dyn Sink> = match is_in_place {
+            true => Box::new(InPlaceSink::new(&path).unwrap()),
+            false => Box::new(FileSink::new(&path).unwrap()),
+        };
+        // The second finds the file finished.
+        let is_finished = fs::read(&path).is_ok_and(|found| found == bytes);
+        hand_over(&mut *sink, bytes, if is_finished { 0 } else { usize::MAX }).unwrap();
+        mark();
+        assert!(sink.confirm().unwrap());
+        mark();
+        sink.finish().unwrap();
+        assert!(fs::read(&path).unwrap() == bytes);
+    }
 }
 
 #[test]

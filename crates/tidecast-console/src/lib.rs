@@ -35,6 +35,8 @@ mod sink;
 #[doc(hidden)]
 pub mod storage;
 mod streams;
+#[doc(hidden)]
+pub mod watch;
 mod work_file;
 mod worker;
 

@@ -12,7 +12,8 @@ use std::path::Path;
 use std::sync::Arc;
 
 use rustix::fs::{
-    AtFlags, FileType, Mode, OFlags, StatxFlags, fstat, fstatfs, fsync, open, openat, statx, syncfs,
+    AtFlags, CWD, FileType, Mode, OFlags, StatxFlags, fstat, fstatfs, fsync, open, openat, statx,
+    syncfs,
 };
 use rustix::io::Errno;
 use rustix::time::{ClockId, clock_gettime};
@@ -20,6 +21,7 @@ use tidecast_wire::pages::Pages;
 
 use crate::data_file::DataFile;
 use crate::page_cache::{self, PAGE};
+use crate::watch::{Watch, is_idle};
 
 /// The most in one read, of which a hard disk spends a sixth on its seek. It is a multiple of every block size.
 pub const RUN: usize = 4 << 20;
@@ -42,6 +44,7 @@ pub struct Stamp {
     device: (u32, u32),
     inode: u64,
     length: u64,
+    written: (i64, i64),
     changed: (i64, i64),
 }
 
@@ -127,9 +130,9 @@ impl Proof {
         Ok(())
     }
 
-    /// Whether `name` in `folder` is this very file, and nothing has changed it since it was synced.
-    pub fn holds(&self, folder: impl AsFd, name: impl AsRef<OsStr>) -> io::Result<bool> {
-        Ok(Stamp::at(folder, name)? == Some(self.stamp))
+    /// Whether `path` is this very file, and nothing has written it since it was synced.
+    pub fn holds(&self, path: &Path, watch: &Watch) -> io::Result<bool> {
+        Ok(watch.vouches(self.stamp, Stamp::at(CWD, path)?, || is_idle(self.data.file())))
     }
 }
 
@@ -159,6 +162,15 @@ impl Stamp {
         self.length
     }
 
+    pub(crate) fn is_same_file(self, other: Self) -> bool {
+        (self.device, self.inode) == (other.device, other.inode)
+    }
+
+    /// Whether they differ at most in the change time, which also moves with attributes.
+    pub(crate) fn is_written_as(self, other: Self) -> bool {
+        self == Self { changed: self.changed, ..other }
+    }
+
     fn look_up(folder: impl AsFd, name: &OsStr, flags: AtFlags) -> Result<Self, Errno> {
         // FUSE and NFS would otherwise answer from a cache.
         let flags = flags | AtFlags::STATX_FORCE_SYNC;
@@ -167,6 +179,7 @@ impl Stamp {
             device: (found.stx_dev_major, found.stx_dev_minor),
             inode: found.stx_ino,
             length: found.stx_size,
+            written: (found.stx_mtime.tv_sec, found.stx_mtime.tv_nsec.into()),
             changed: (found.stx_ctime.tv_sec, found.stx_ctime.tv_nsec.into()),
         })
     }
@@ -223,8 +236,6 @@ fn sync(file: impl AsFd) -> io::Result<()> {
 mod tests {
     use std::fs;
 
-    use rustix::fs::CWD;
-
     use super::*;
 
     #[test]
@@ -253,10 +264,10 @@ mod tests {
         ];
         for meddle in meddlers {
             fs::write(&path, "bytes").unwrap();
-            let proof = Proof::begin(CWD, &path, None).unwrap();
-            assert!(proof.holds(CWD, &path).unwrap());
+            let (watch, proof) = (Watch::begin(&path), Proof::begin(CWD, &path, None).unwrap());
+            assert!(proof.holds(&path, &watch).unwrap());
             meddle().unwrap();
-            assert!(!proof.holds(CWD, &path).unwrap());
+            assert!(!proof.holds(&path, &watch).unwrap());
         }
     }
 }

@@ -8,9 +8,11 @@
 mod encoding;
 mod entries;
 mod rules;
+mod windows;
 
 pub use encoding::MAX_MANIFEST_BYTES;
 pub use entries::{
     BuildId, Entry, Kind, Manifest, PIECE, Piece, PieceHash, hash_piece, join, name_of, parent,
 };
 pub use rules::{Draft, OWNER_MAY_ENTER, WORK, folded, stays_inside};
+pub use windows::check_windows_holds;

@@ -8,7 +8,8 @@ use super::tally::{Report, Tally, Task};
 use crate::disk::{Disk, Folder, Stat};
 use crate::error::{Error, Result};
 use crate::manifest::{
-    BuildId, Draft, Kind, Manifest, PIECE, WORK, hash_piece, join, stays_inside,
+    BuildId, Draft, Kind, Manifest, PIECE, WORK, check_windows_holds, hash_piece, join,
+    stays_inside,
 };
 use crate::update::JOURNAL;
 
@@ -117,6 +118,12 @@ impl Build {
         }
         let manifest = draft.finish()?;
         Ok(Self { folder, id: manifest.id(), manifest, omitted, listing })
+    }
+
+    /// Fails with [`Error::Forbidden`] if it has a name that Windows can't hold. A build never changes, so
+    /// check a new one.
+    pub fn check_names(&self) -> Result<()> {
+        check_windows_holds(&self.manifest)
     }
 
     /// Its identity.

@@ -31,7 +31,6 @@ use destination::Destination;
 pub use reader::ProvenReader;
 use record::Record;
 pub(crate) use record::recorded_in;
-use rustix::fs::CWD;
 use survey::{Leftovers, Survey};
 use tidecast_wire::code::Coding;
 use writer::Writer;
@@ -40,6 +39,7 @@ use crate::data_file::DataFile;
 use crate::proof::{Proof, Stamp};
 use crate::room::{self, Demand, Plan, Room};
 use crate::scratch::named_in;
+use crate::watch::{Watch, is_idle};
 use crate::work_file::{WorkFile, naming};
 use crate::{
     BlockReader, BlockSet, Control, Layout, ObjectId, ProvenBlock, Scratch, ScratchFile, Sink,
@@ -75,6 +75,10 @@ pub struct FileSink {
     control: Control,
     repairs: u32,
     state: State,
+    /// Of the file whose stamp that has.
+    watch: Watch,
+    /// The file at the destination, once that has been found to be the object.
+    adopted: Option<Arc<DataFile>>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -84,7 +88,7 @@ enum State {
     /// The files have been read, as those of the object that the record names.
     Surveyed(Layout),
     Open(Layout),
-    /// Every block is synced, and known to be right for as long as the file has this stamp.
+    /// Every block is synced, and known to be right for as long as the file is not written after this stamp.
     Confirmed(Layout, Stamp),
     /// The same, of the file at the destination.
     Adopted(Stamp),
@@ -135,6 +139,8 @@ impl FileSink {
             control,
             repairs: 0,
             state: State::Unchecked,
+            watch: Watch::default(),
+            adopted: None,
             replaces: destination.stamp().is_some(),
             destination,
             partial,
@@ -206,6 +212,7 @@ impl FileSink {
 
     /// Returns whether the file at the destination is this very object, so that nothing is needed.
     fn adopt_finished_copy(&mut self, layout: &Layout) -> io::Result<bool> {
+        let watch = Watch::begin(self.destination.path());
         let Some(mut proof) = self.destination.proof(layout.length()) else { return Ok(false) };
         let Survey { proven, checksums, .. } =
             Survey::read(layout, &mut proof, None, &self.control)?;
@@ -213,7 +220,8 @@ impl FileSink {
             return Ok(false);
         }
         self.held.reset(*layout, proof.data().clone(), proven, checksums);
-        self.state = State::Adopted(proof.stamp());
+        (self.state, self.adopted) = (State::Adopted(proof.stamp()), Some(proof.data().clone()));
+        self.watch = watch;
         // To check the version that is installed must not end the download of the next.
         let pending = self.record.layout().map(|pending| pending.object());
         let pending = pending.or_else(|| Some(named_in(&File::open(self.rows_path()).ok()?)?.0));
@@ -225,6 +233,7 @@ impl FileSink {
 
     fn prepare(&mut self, layout: &Layout) -> io::Result<()> {
         self.held.want(Some(layout.object()));
+        self.adopted = None;
         if self.partial.is_empty() && self.replaces != self.destination.stamp().is_some() {
             // It was made with the wrong permissions.
             self.partial.remove();
@@ -325,6 +334,7 @@ impl FileSink {
         if self.partial.file().metadata()?.len() != layout.length() {
             self.resize(layout.length())?;
         }
+        self.watch = Watch::begin(self.partial.path());
         let proof = self.proof()?;
         let is_spared = self.trusts_disk
             && page_cache::suits_direct_writes(self.partial.file(), layout.length())
@@ -336,29 +346,32 @@ impl FileSink {
         wrong.iter().for_each(|block| self.held.remove(*block));
         if wrong.is_empty()
             && proof.stamp().length() == layout.length()
-            && proof.holds(CWD, self.partial.path())?
+            && proof.holds(self.partial.path(), &self.watch)?
         {
             self.state = State::Confirmed(layout, proof.stamp());
             return Ok(());
         }
-        self.count_repair()
+        self.count_repair(!wrong.is_empty())
     }
 
-    fn count_repair(&mut self) -> io::Result<()> {
+    fn count_repair(&mut self, has_wrong_bytes: bool) -> io::Result<()> {
         self.repairs += 1;
-        if self.repairs > MAX_REPAIRS { Err(self.changed()) } else { Ok(()) }
+        if self.repairs > MAX_REPAIRS { Err(self.changed(has_wrong_bytes)) } else { Ok(()) }
     }
 
-    fn changed(&self) -> io::Error {
+    /// A disk changes no stamp, so only wrong bytes can be its fault.
+    fn changed(&self, has_wrong_bytes: bool) -> io::Error {
         let path = self.partial.path().display();
-        let why = format!("{path} was changed by another program, or the disk is failing");
+        let or_else = if has_wrong_bytes { ", or the disk is failing" } else { "" };
+        let why = format!("{path} was changed by another program{or_else}");
         io::Error::new(ErrorKind::InvalidData, why)
     }
 
     fn move_into_place(&mut self, confirmed: Stamp) -> io::Result<()> {
         self.partial.check_in_place()?;
-        if Stamp::of(self.partial.file())? != confirmed {
-            return Err(self.changed());
+        let file = self.partial.file();
+        if !self.watch.vouches(confirmed, Some(Stamp::of(file)?), || is_idle(file)) {
+            return Err(self.changed(false));
         }
         let mut start = [0; index_mark::MAGIC.len()];
         if index_mark::may_be(confirmed.length()) {
@@ -450,17 +463,19 @@ impl Sink for FileSink {
             self.check_whole(layout).map_err(|error| self.fail(error))?;
         }
         if let State::Adopted(stamp) = self.state
-            && self.destination.stamp() != Some(stamp)
+            && !self.watch.vouches(stamp, self.destination.stamp(), || {
+                self.adopted.as_ref().is_some_and(|it| is_idle(it.file()))
+            })
         {
             self.state = State::Unchecked;
-            self.count_repair()?;
+            self.count_repair(false)?;
         }
         Ok(matches!(self.state, State::Confirmed(..) | State::Adopted(_) | State::Finished))
     }
 
     fn finish(&mut self) -> Result<(), SinkError> {
         self.confirm()?;
-        match self.state {
+        let outcome = match self.state {
             State::Adopted(_) | State::Finished => Ok(()),
             State::Confirmed(_, stamp) => {
                 self.move_into_place(stamp).map_err(|error| self.fail(error))
@@ -468,7 +483,10 @@ impl Sink for FileSink {
             _ => {
                 Err(io::Error::other("the sink does not hold every block as it was proven").into())
             }
-        }
+        };
+        // A user may have only 128 of them, and a gateway keeps many sinks.
+        self.watch = Watch::default();
+        outcome
     }
 
     fn scratch(&mut self, layout: &Layout) -> Result<Option<Arc<dyn Scratch>>, SinkError> {

@@ -120,6 +120,10 @@ impl Publisher<'_> {
             Shelf::new(self.fleet.open()?, self.client, (self.name, &stated), spool.path())?;
         let named = (self.name, &shelf.product);
         let own = shelf.published(self.name, &build, choices.preload)?;
+        // One that an earlier version published must be able to return as it was.
+        if own.is_none() {
+            build.check_names()?;
+        }
         let bases = match &own {
             Some(Own::Index(own) | Own::Preview(own)) => shelf.bases_of(own, choices, report),
             Some(Own::OnlyHash) | None => shelf.bases(self.name, choices, report)?,
