@@ -192,6 +192,7 @@ it is. Commit 400fe04 is version 0.1.0. The carousel is whole for the last time 
 | [Light consoles](light-consoles.md) | How can the lab hold five million real connections? |
 | [Audit](audit.md) | What did an independent checker find? |
 | [Checks side by side](checks-side-by-side.md) | Where did the time of CI go, and what did running its steps at once break? |
+| [The checks as a graph](checks-as-a-graph.md) | What does each check cost, and how do they share the cores without upsetting timed tests? |
 | [Flaky tests](flaky-tests.md) | Why did tests fail by chance? |
 | [Loosened tests](loosened-tests.md) | Which bounds were moved to land a change? |
 | [Faults from outside](faults-from-outside.md) | What did ICMP, a new interface, a signal and a bad token break? |
