@@ -215,7 +215,7 @@ impl Client {
     pub fn poll_output(&mut self) -> Option<Output> {
         let output = self.download.poll()?;
         if let Output::Event(Event::Progress(_)) = output {
-            self.connections.served();
+            self.connections.served(&self.download);
         }
         Some(output)
     }

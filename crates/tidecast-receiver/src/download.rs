@@ -451,6 +451,11 @@ impl DownloadState {
         self.last_report.iter_mut().for_each(|report| report.is_acknowledged = true);
     }
 
+    /// Whether the edge that it is connected to has made it an offer.
+    pub(crate) fn has_place(&self) -> bool {
+        self.outbox.connected
+    }
+
     pub(crate) fn is_path_full(&self) -> bool {
         self.transfer.as_ref().is_some_and(|transfer| transfer.breaker.is_path_full())
     }

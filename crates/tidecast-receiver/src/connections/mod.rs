@@ -259,9 +259,12 @@ impl Connections {
         self.lookups.is_due(now, self.dialer.has_failed(now))
     }
 
-    /// A block has come.
-    pub fn served(&mut self) {
-        self.dialer.served();
+    /// A block has come. Channels and relays go on with no edge, so that ends a back-off or a wait
+    /// for a place only while the console has a place, and wants no other.
+    pub fn served(&mut self, download: &DownloadState) {
+        if download.has_place() && self.dialer.need().is_none() {
+            self.dialer.served();
+        }
     }
 
     /// Decides whether another edge is needed, and starts the handshakes and probes that are due.

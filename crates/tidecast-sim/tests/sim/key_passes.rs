@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use tidecast_fabric::Change;
 use tidecast_sim::{
-    Breach, Disk, Fault, Firewall, Intake, Mode, Outcome, Sabotage, Scenario, Trouble, in_parallel,
-    run,
+    Breach, Cause, Disk, Fault, Firewall, Intake, Mode, Outcome, Sabotage, Scenario, Trouble,
+    in_parallel, run,
 };
 
 const CONSOLES: usize = 12;
@@ -178,4 +178,32 @@ fn their_channels_bring_the_blocks_that_unicast_would() {
         |edge| Fault { lasts: Duration::from_secs(4), ..from(8, Trouble::WrongRows(edge, 3)) };
     it.faults.extend((0..5).map(spoil));
     assert_eq!(held_up(it), 0);
+}
+
+/// Forty consoles fill the places of two edges, and twenty more lose the third at second 12.
+fn full_fleet(before_death: &[Fault]) -> Scenario {
+    let mode = Mode::Measured { until: Duration::from_secs(75) };
+    let mut it = Scenario { length: 23_000_000, symmetric: true, mode, ..Scenario::steady(3, 60) };
+    it.limits.connections = 20;
+    it.faults = [before_death, &[from(12, Trouble::KillEdges(vec![0], Disk::Kept))]].concat();
+    it
+}
+
+#[test]
+fn they_queue_with_probes_alone_while_their_channels_bring_blocks() {
+    let cut_off = from(7, Trouble::Partition { side: vec![0], one_way: false });
+    for before_death in [&[][..], &[cut_off]] {
+        let outcome = run(&full_fleet(before_death), false).unwrap();
+        let sent = |cause| -> u64 {
+            outcome.traffic[35..75]
+                .iter()
+                .filter_map(|it| it.up.get(&cause))
+                .map(|it| it.packets)
+                .sum()
+        };
+        let (handshakes, probes) = (sent(Cause::Handshake), sent(Cause::EdgeProbe));
+        assert!(keys_by_pass(&outcome) > 50);
+        // Each of the twenty may ask once in 2 s.
+        assert!(handshakes == 0 && probes <= 400, "{handshakes} and {probes}");
+    }
 }

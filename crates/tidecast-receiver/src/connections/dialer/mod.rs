@@ -429,7 +429,7 @@ impl Dialer {
         (self.is_queueing, self.was_crowded_out) = (false, false);
     }
 
-    /// A block has come.
+    /// A block has come while it had a place.
     pub fn served(&mut self) {
         self.rebuffs = 0;
         self.admitted();
