@@ -28,11 +28,11 @@ const REQUEST: &[u8] = b"\xc0\x1a\x1a\x1a\x1a\0\0k?";
 const ANSWER: &[u8] = b"\xc0\x1a\x1a\x1a\x1a\0\0k!";
 /// A request's body is padded to this. That pays for the messages of its answer, so that an edge
 /// need never send more than it was sent.
-const BODY_BYTES: usize = 320;
+const BODY_BYTES: usize = 456;
 /// The same for a join, whose answer announces the channel and has up to three keys.
-const JOIN_BODY_BYTES: usize = 720;
-/// A whole request for hashes has this many bytes, which is just short of a handshake's.
-const HASHES_REQUEST_BYTES: usize = 1190;
+const JOIN_BODY_BYTES: usize = 848;
+/// No whole request has more bytes than this, which is just short of a handshake's. One for hashes has so many.
+const LONGEST_REQUEST: usize = 1190;
 /// Passes are renewed for this many epochs after the last that came over a connection.
 pub const RENEWALS: u64 = 60;
 
@@ -140,11 +140,11 @@ impl KeyPass {
         varint::put_prefixed(&mut head, &self.sealed);
         tagged::put(&mut body, &ask);
         let padded = match (ask.hashes_from, ask.has) {
-            (Some(_), _) => HASHES_REQUEST_BYTES.saturating_sub(head.len() + MAX_TAG_LEN),
+            (Some(_), _) => LONGEST_REQUEST,
             (None, Some(_)) => BODY_BYTES,
             (None, None) => JOIN_BODY_BYTES,
         };
-        body.resize(padded, 0);
+        body.resize(padded.min(LONGEST_REQUEST.saturating_sub(head.len() + MAX_TAG_LEN)), 0);
         seal(&self.secret, head, &body)
     }
 
@@ -302,6 +302,15 @@ mod tests {
         let reply = KeyRequest::open(&request, &with_epoch(5, 1)).unwrap().reply;
         let answers = (0..1500).filter_map(|bytes| reply.seal(&vec![0; bytes]));
         assert_eq!(answers.map(|it| it.len()).max(), Some(request.len()));
+    }
+
+    #[test]
+    fn the_longest_names_leave_a_join_shorter_than_a_handshake() {
+        let name: Name = "n".repeat(Name::MAX_BYTES).parse().unwrap();
+        let terms = Terms { console: name.clone(), branch: Some(name.clone()), name, ..terms(5) };
+        let pass = KeyPass::new(&terms, &with_epoch(5, 1).epochs[0]);
+        let join = pass.request(Ask { has: None, ..ASK });
+        assert!(join.len() < 1200 && opens(&join));
     }
 
     #[test]

@@ -3,10 +3,15 @@
 use std::net::{IpAddr, Ipv6Addr};
 use std::time::Duration;
 
+use tidecast_wire::catalogue::{MAX_CHANNELS, MAX_LAYERS};
+use tidecast_wire::crowding::LinkAdvice;
 use tidecast_wire::frame::{self, Frame};
 use tidecast_wire::ids::ChannelId;
 use tidecast_wire::key_pass::{Ask, KeyPass, KeyRequest, RENEWALS};
-use tidecast_wire::message::{MAX_NOTICE_LEN, MAX_SOURCES, Message, Notice, ToConsole};
+use tidecast_wire::layer_set::LayerSet;
+use tidecast_wire::message::{
+    ChannelStatus, MAX_NOTICE_LEN, MAX_SOURCES, Message, NAMED_REPEATERS, Notice, ToConsole,
+};
 use tidecast_wire::refusal::Refusal;
 use tidecast_wire::secret::Secret;
 use tidecast_wire::time::FleetTime;
@@ -94,6 +99,16 @@ fn a_pass_gets_each_key_no_sooner_than_a_member_would() {
     assert_eq!([orphan.show(), orphan.show()], [Some(3), None]);
     orphan.shard.run_until(16_000);
     assert_eq!([orphan.show(), orphan.show()], [Some(4), None]);
+}
+
+#[test]
+fn each_key_comes_with_the_status_though_nothing_has_changed() {
+    let mut orphan = Orphan::new(None);
+    orphan.shard.run_until(16_000);
+    for sequence in [3, 4] {
+        assert_eq!(orphan.show(), Some(sequence));
+        assert!(orphan.told_open.take().is_some());
+    }
 }
 
 #[test]
@@ -209,7 +224,28 @@ fn a_request_pays_for_the_longest_answer() {
     ]);
     // The next pass's epoch may have a longer number.
     let pass = 7 + bytes(&[Message::Own(Notice::KeyPass(orphan.pass.clone()))]);
-    for (has, bytes) in [(Some(2), sources + key + pass), (None, announcement + 3 * key + pass)] {
+    let layers = LayerSet::first(MAX_LAYERS as u8);
+    let status = bytes(&[Message::Own(Notice::ChannelStatus(ChannelStatus {
+        at: end,
+        open_layers: vec![u8::MAX; MAX_CHANNELS],
+        spare_unicast: true,
+        has_relays: true,
+        jammed: true,
+        repeaters: vec![(sender, u16::MAX).into(); NAMED_REPEATERS],
+        advice: LinkAdvice {
+            gaps: layers,
+            full_ms: u16::MAX,
+            is_witness: true,
+            is_short: true,
+            on_trial: layers,
+            trial_gap_ms: u32::MAX,
+            is_crowded: true,
+            lower_effort: true,
+            lost: u16::MAX,
+        },
+    }))]);
+    for (has, keys) in [(Some(2), sources + key), (None, announcement + 3 * key)] {
+        let bytes = keys + pass + status;
         orphan.ask.has = has;
         assert!(orphan.request().reply.seal(&vec![0; bytes]).is_some(), "{bytes} bytes");
     }

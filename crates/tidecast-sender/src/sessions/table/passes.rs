@@ -28,8 +28,8 @@ use crate::sessions::pass_holders::Wish;
 const HASHES_HEAD: usize = 12;
 
 impl SessionTable {
-    /// The encoded messages that answer a request: the sources, the next key and the next pass. A
-    /// join gets every key that a session's would.
+    /// The encoded messages that answer a request: the sources, the next key, the next pass and
+    /// the links' status. A join gets every key that a session's would.
     pub fn answer_pass(
         &mut self,
         moment: Moment<'_>,
@@ -92,18 +92,15 @@ impl SessionTable {
             // It can report no trial.
             advice: LinkAdvice { on_trial: LayerSet::NONE, ..links.advice(now) },
         };
-        let mut both = status.open_layers.iter().zip(&terms.seat.open_layers);
-        if both.any(|(new, old)| most.min(*new) != most.min(*old)) || !status.advice.gaps.is_empty()
-        {
-            let (mut longer, mut terms) = (messages.clone(), terms.clone());
-            terms.seat.open_layers.clone_from(&status.open_layers);
-            ToConsole::Own(Notice::KeyPass(KeyPass::new(&terms, last))).encode(&mut longer);
-            ToConsole::Own(Notice::ChannelStatus(status)).encode(&mut longer);
-            if reply.seal(&longer).is_some() {
-                return Some(Ok(longer));
-            }
+        let mut terms = terms.clone();
+        terms.seat.open_layers.clone_from(&status.open_layers);
+        ToConsole::Own(Notice::KeyPass(KeyPass::new(&terms, last))).encode(&mut messages);
+        // Nothing else closes a holder's circuit breaker. A request that is too short for it still gets its key.
+        let without_status = messages.len();
+        ToConsole::Own(Notice::ChannelStatus(status)).encode(&mut messages);
+        if messages.len() > reply.room() {
+            messages.truncate(without_status);
         }
-        ToConsole::Own(Notice::KeyPass(KeyPass::new(terms, last))).encode(&mut messages);
         Some(Ok(messages))
     }
 
