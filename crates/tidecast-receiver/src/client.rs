@@ -141,7 +141,7 @@ impl Client {
             return;
         }
         self.download.count_unicast(datagram);
-        if !self.relay.handle_datagram(arrived, from, datagram) {
+        if !self.relay.handle_datagram((arrived, from, datagram), &mut self.download) {
             let Self { connections, tunnels, streams, .. } = self;
             tunnels.receive_udp((arrived, from, datagram), connections, streams);
         }
@@ -239,7 +239,7 @@ impl Client {
             PROBE.clone_into(buffer);
             return Some(Transmit { to: edge, segment_size: PROBE.len() });
         }
-        relay.poll_transmit(now, buffer)
+        relay.poll_transmit(now, download, buffer)
     }
 
     /// When [`Self::handle_timeout`] is due if nothing arrives first.

@@ -142,8 +142,7 @@ impl Transfer {
     }
 
     pub fn take_status(&mut self, status: ChannelStatus) {
-        self.fetches.sources.has_relays = status.has_relays;
-        self.fetches.sources.spare_unicast = status.spare_unicast;
+        self.fetches.sources.take_status(&status);
         self.breaker.hear_edge(status.jammed);
         self.breaker.is_lower_effort = status.advice.lower_effort;
         if status.advice.full_ms > 0 && !status.jammed {
@@ -239,7 +238,8 @@ impl Transfer {
         let is_hurried = allowed.fetches
             && !allowed.paused
             && !wanted.is_on_top
-            && (wanted.hurries_all || wanted.has_budget(&self.layout, self.status.spare_unicast));
+            && (wanted.hurries_all
+                || wanted.has_budget(&self.layout, self.status.allows_bulk_unicast()));
         let bytes = if is_hurried { blocks.len() * self.layout.block_size() } else { 0 };
         // A waiting title's blocks come after its hash list, and its cap is what it has borrowed.
         let borrows = allowed.cap_bps.is_some() && !wanted.has_line() && wanted.lacks_any();

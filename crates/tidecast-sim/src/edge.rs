@@ -174,6 +174,7 @@ impl Edge {
         let stats = Arc::<Stats>::default();
         self.stats.push(stats.clone());
         let shared = SharedState::new(stats.clone(), limits, scenario.provider);
+        scenario.port_bps.inspect(|bps| shared.set_port_rate(*bps));
         if scenario.is_crowd {
             shared.set_crowd(0);
         }

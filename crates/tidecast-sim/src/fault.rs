@@ -68,6 +68,8 @@ pub enum Trouble {
     KillSender,
     /// The relay crashes, and restarts.
     KillRelay,
+    /// The relay's process stops running.
+    FreezeRelay,
     /// Edges' processes stop running.
     FreezeEdges(Vec<usize>),
     /// An edge drains, and then restarts.

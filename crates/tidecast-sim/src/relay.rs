@@ -28,6 +28,7 @@ use crate::{Scenario, tls};
 
 pub(crate) struct Relay {
     pub is_dead: bool,
+    pub is_frozen: bool,
     process: Option<Process>,
     rng: SmallRng,
 }
@@ -50,13 +51,16 @@ struct Uplink {
 
 impl Relay {
     pub fn new(scenario: &Scenario) -> Self {
-        Self { is_dead: false, process: None, rng: scenario.generator("relay") }
+        Self { is_dead: false, is_frozen: false, process: None, rng: scenario.generator("relay") }
     }
 
     pub fn step(&mut self, around: &mut Surroundings<'_>) {
         if self.is_dead {
             self.process = None;
             return around.network.at_edges[around.scenario.edges].clear();
+        }
+        if self.is_frozen {
+            return;
         }
         let process =
             self.process.get_or_insert_with(|| Process::new(around.scenario, &mut self.rng));

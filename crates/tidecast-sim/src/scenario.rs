@@ -49,6 +49,8 @@ pub struct Scenario {
     pub access_links: usize,
     /// A tree of links, whose first takes the backbone's place. Without it there is only the backbone.
     pub links: Vec<tidecast_fabric::Link>,
+    /// The rate of each edge's port, if its config states one.
+    pub port_bps: Option<u64>,
     /// The port of a relay above all the links, if there is one.
     pub relay_bps: Option<u64>,
     /// The bytes in a title.
@@ -151,6 +153,7 @@ impl Scenario {
             symmetric: false,
             access_links: 0,
             links: Vec::new(),
+            port_bps: None,
             relay_bps: None,
             other_lengths: Vec::new(),
             length: pick(rng, lengths),

@@ -436,7 +436,7 @@ pub struct ChannelStatus {
     /// For each channel, how many of its first layers may be joined. With 0, it is closed.
     #[cbor(n(1), with = "minicbor::bytes")]
     pub open_layers: Vec<u8>,
-    /// Whether there is room for bulk unicast.
+    /// Whether the edge and its links to the console have room for bulk unicast.
     #[n(2)]
     pub spare_unicast: bool,
     /// Whether a relay near the console holds the title.
@@ -454,6 +454,11 @@ pub struct ChannelStatus {
 }
 
 impl ChannelStatus {
+    /// Whether the edge or a relay would send bulk unicast.
+    pub fn allows_bulk_unicast(&self) -> bool {
+        self.spare_unicast || self.has_relays
+    }
+
     /// The layers of a channel that may be joined.
     pub fn open(&self, channel: ChannelIndex) -> LayerSet {
         let first = LayerSet::first(self.open_layers[usize::from(channel)]);

@@ -10,9 +10,9 @@ use tidecast_wire::ids::BlockIndex;
 use tidecast_wire::layout::Layout;
 use tidecast_wire::message::{MAX_FETCHES, Request};
 use tidecast_wire::proof::{Node, ProvenBlock};
-use tidecast_wire::relay::relayed_len;
 use tidecast_wire::time::Time;
 
+use super::assembly::Assembly;
 use super::ledger::Ledger;
 use super::sources::{Orders, Source, Sources};
 use crate::edge_fault::EdgeFault;
@@ -32,13 +32,12 @@ pub(crate) struct Fetches {
     /// Their rows, by generation.
     ordered_rows: Vec<u32>,
     unsent: Vec<BlockIndex>,
+    /// The last relay to lose the orders, and those that it had. It goes on with them if it had only paused.
+    left_at_relay: Option<(Source, BTreeSet<BlockIndex>)>,
     /// Where the search for blocks to order goes on.
     cursor: BlockIndex,
     resting_until: Time,
-    /// The block that is arriving from the edge and from the relay, and its bytes so far.
-    partial: [(Option<BlockIndex>, Vec<u8>); 2],
-    /// The last block from the present relay, and its proof.
-    last_relayed: Option<(BlockIndex, Vec<u8>)>,
+    from_edge: Assembly,
     spare: Vec<u8>,
     /// Bytes that came lately, as of a time.
     recent: (f64, Time),
@@ -68,10 +67,10 @@ impl Fetches {
             on_order: BTreeSet::new(),
             ordered_rows: vec![0; generations as usize],
             unsent: Vec::new(),
+            left_at_relay: None,
             cursor: 0,
             resting_until: Time::default(),
-            partial: Default::default(),
-            last_relayed: None,
+            from_edge: Assembly::default(),
             spare: Vec::new(),
             recent: Default::default(),
             allowed_bps: None,
@@ -191,11 +190,7 @@ impl Fetches {
         let orders = Orders { any: self.on_order() > 0, arriving_since, allowance_bps };
         let source = self.sources.choose(now, orders, outbox);
         if source != self.source {
-            self.recall(outbox);
-            let unsent = BTreeSet::from_iter(self.unsent.iter().copied());
-            self.unsent.splice(..0, self.on_order.difference(&unsent).copied());
-            (self.source, self.allowed_bps, self.partial[1].0) = (source, None, None);
-            (self.last_relayed, self.arriving_since) = (None, None);
+            self.move_orders(source, outbox);
         }
         let Some(source) = source else { return };
         if self.on_order() > 0
@@ -232,7 +227,7 @@ impl Fetches {
             self.forget_orders();
             self.allowed_bps = None;
         }
-        (self.partial[0].0, self.last_piece) = (None, None);
+        (self.from_edge, self.last_piece) = (Assembly::default(), None);
         // The last edge may have left a question unanswered.
         self.sources.ask_again();
         if let Hashes::Partial(bytes, is_asked) = &mut self.hashes {
@@ -257,45 +252,25 @@ impl Fetches {
         piece: &[u8],
         ledger: &Ledger,
     ) -> Result<Option<ProvenBlock>, EdgeFault> {
-        let end = offset as usize + piece.len();
-        let last = self.last_relayed.as_ref().filter(|_| source != Source::Edge);
-        let length = (block < self.layout.blocks())
-            .then(|| relayed_len(&self.layout, block, last.map(|last| last.0)));
-        let Some(length) = length.filter(|length| end <= *length) else {
-            return Err(EdgeFault("sent bytes that the object does not have"));
-        };
-        let left_out = if end == length { self.layout.proven_len(block) - length } else { 0 };
-        if !self.sources.hear(now, source, piece.len() + left_out) {
+        let assembly = self.sources.assembly(source).unwrap_or(&mut self.from_edge);
+        let proven = assembly.add(&self.layout, (block, offset), piece, &mut self.spare)?;
+        // The end of a proof that was left out counts as sent.
+        let bytes = proven.as_ref().map_or(piece.len(), |it| it.bytes().len() - offset as usize);
+        if !self.sources.hear(now, source, bytes) {
             return Err(EdgeFault("sent more than it was asked for"));
         }
         self.recent = (self.recent_bytes(now) + piece.len() as f64, now);
-        let (arriving, bytes) = &mut self.partial[usize::from(source != Source::Edge)];
-        if offset == 0 {
-            *arriving = Some(block);
-            bytes.clear();
-            bytes.reserve_exact(self.layout.proven_len(block));
-        }
-        if *arriving != Some(block) || bytes.len() != offset as usize {
-            return Err(EdgeFault("sent a block's pieces out of order"));
-        }
-        bytes.extend_from_slice(piece);
-        self.last_piece = (end < length).then_some(now);
+        self.last_piece = proven.is_none().then_some(now);
         if self.source == Some(source) {
             self.arriving_since = self.last_piece.map(|now| self.arriving_since.unwrap_or(now));
         }
-        if end < length {
-            return Ok(None);
+        if proven.is_some() {
+            if let Some((_, standing)) = self.left_at_relay.as_mut().filter(|it| it.0 == source) {
+                standing.remove(&block);
+            }
+            self.close(block, ledger);
         }
-        bytes.extend(last.iter().flat_map(|(_, proof)| &proof[proof.len() - left_out..]));
-        let bytes = std::mem::replace(bytes, std::mem::take(&mut self.spare));
-        *arriving = None;
-        let proven = ProvenBlock::prove(&self.layout.stored(), block, bytes)
-            .map_err(|_| EdgeFault("sent a block that is not the object's"))?;
-        if source != Source::Edge {
-            self.last_relayed = Some((block, proven.proof().as_flattened().to_vec()));
-        }
-        self.close(block, ledger);
-        Ok(Some(proven))
+        Ok(proven)
     }
 
     /// Takes in a piece of the hash list, and returns the list if that ends it.
@@ -328,6 +303,19 @@ impl Fetches {
 
     fn is_relayed(&self) -> bool {
         matches!(self.source, Some(Source::Relay(_)))
+    }
+
+    fn move_orders(&mut self, to: Option<Source>, outbox: &mut Outbox) {
+        self.recall(outbox);
+        let sent = &self.on_order - &BTreeSet::from_iter(self.unsent.iter().copied());
+        self.unsent.splice(..0, sent.iter().copied());
+        if let Some((_, standing)) = self.left_at_relay.take_if(|(relay, _)| Some(*relay) == to) {
+            self.unsent.retain(|block| !standing.contains(block));
+        }
+        if let Some(relay @ Source::Relay(_)) = self.source {
+            self.left_at_relay = Some((relay, sent));
+        }
+        (self.source, self.allowed_bps, self.arriving_since) = (to, None, None);
     }
 
     fn recall(&mut self, outbox: &mut Outbox) {

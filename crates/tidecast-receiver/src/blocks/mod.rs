@@ -1,5 +1,6 @@
 //! What a console holds of its object, and what it has ordered from a relay or its edge.
 
+mod assembly;
 mod fetches;
 mod ledger;
 mod pace;

@@ -32,8 +32,12 @@ impl SlowLine {
         (self.bits, self.seconds) = (self.bits * kept, (self.seconds + span.as_secs_f64()) * kept);
         let is_fast = self.bits > FASTEST_BPS * self.seconds.max(SPAN.0.as_secs_f64());
         if is_fast || allowance_bps < 2.0 * FASTEST_BPS || !(is_edge || self.is_found()) {
-            (self.bits, self.seconds) = (0.0, 0.0);
+            self.forget();
         }
+    }
+
+    pub fn forget(&mut self) {
+        (self.bits, self.seconds) = (0.0, 0.0);
     }
 
     /// Whether the download's first bytes, which `took` so long, came as slowly as on such a line.

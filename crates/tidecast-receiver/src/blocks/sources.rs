@@ -8,12 +8,15 @@
 #[cfg(feature = "summaries")]
 mod light;
 mod preference;
+mod rest;
+mod returns;
 
 use std::collections::{BTreeMap, VecDeque};
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use tidecast_wire::layout::Layout;
-use tidecast_wire::message::Request;
+use tidecast_wire::message::{ChannelStatus, Request};
 use tidecast_wire::pacer::time_to_send;
 use tidecast_wire::relay::{
     MAX_NAMED_RELAYS, NamedRelay, RelayKey, RelayRequest, TICKET_LEAD, TICKET_RENEWAL,
@@ -21,12 +24,14 @@ use tidecast_wire::relay::{
 use tidecast_wire::time::Time;
 
 use self::preference::Preference;
+use self::rest::Rest;
+use super::assembly::Assembly;
 use super::pace::{Pace, Verdict};
 use super::slow_line::SlowLine;
 use crate::outbox::Outbox;
 use crate::tuning::MEMORY;
 
-/// A relay that owes blocks is dead once it has sent nothing for this long, besides the time that
+/// A relay that owes blocks loses the orders once it has sent nothing for this long, besides the time that
 /// so many bits take at the rate allowed.
 const SILENCE: (Duration, u64) = (Duration::from_millis(1100), 24_000);
 /// How long a relay has to accept a console, besides three round trips.
@@ -37,12 +42,6 @@ const GRACE: Duration = Duration::from_millis(1400);
 const GRACE_AFTER_SLOW: Duration = Duration::from_millis(400);
 /// How long after a failure the next relay must be sending well, and for how long none is dialled if not.
 const PROBATION: (Duration, Duration) = (Duration::from_secs(1), Duration::from_secs(5));
-/// A relay that has failed rests about the first time, doubled for each failure in a row, up to about
-/// the second. One that is slow or wrong rests that long at once, since only using it shows whether
-/// it still is. But a console at its edge loads the backbone, so that returns early to a slow one.
-const REST: (Duration, Duration) = (Duration::from_secs(4), Duration::from_secs(32));
-/// On a very slow line a try costs seconds and seldom works, so there is only one in about this long.
-const SLOW_LINES_REST: Duration = Duration::from_secs(50);
 /// If its first relay only trickles, a console leaves its line to the edge for this long. Another try
 /// would hold up the edge's answers, before it has been able to measure the line.
 const FIRST_MEASURE: Duration = Duration::from_secs(7);
@@ -62,7 +61,9 @@ pub(crate) enum Source {
 /// Why a relay is left.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum RelayFault {
-    /// It is dead, full, filling or damaged.
+    /// It is dead, paused or out of reach.
+    Silent,
+    /// It is full, filling or damaged.
     Unavailable,
     Slow,
     /// It sent what no correct relay would.
@@ -82,16 +83,19 @@ pub(crate) struct Sources {
     pub layout: Layout,
     /// Whether it can use a cache.
     pub has_https: bool,
-    /// Whether the edge has said that there are relays and that it has unicast to spare, and the
-    /// round trip to it.
-    pub has_relays: bool,
-    pub spare_unicast: bool,
+    /// Whether the edge has said that there are relays and that it has unicast of its own to spare,
+    /// and the round trip to it.
+    has_relays: bool,
+    spare_unicast: bool,
     pub round_trip: Duration,
     named: Vec<NamedRelay>,
     named_at: Option<Time>,
     next_asking: Time,
     rests: BTreeMap<RelayKey, Rest>,
     visit: Option<Visit>,
+    /// The visit to a relay that has fallen silent, until that resumes or another accepts the console.
+    paused: Option<Visit>,
+    probes: Vec<SocketAddr>,
     dials: u32,
     /// The source that was last chosen, and since when orders have had none.
     chosen: Option<Source>,
@@ -110,24 +114,20 @@ pub(crate) struct Sources {
     preference: Option<Preference>,
 }
 
-struct Rest {
-    since: Time,
-    /// From 0.5 to 1.5.
-    spread: f32,
-    fault: RelayFault,
-    failures: u32,
-}
-
 /// The relay that is being dialled or used.
 struct Visit {
     relay: NamedRelay,
+    dial: u32,
     is_accepted: bool,
+    /// Whether its silence may be a pause. A relay that has failed, or has resumed, must first serve well.
+    may_pause: bool,
     dialled: Time,
     /// When it was dialled, last sent a piece, or last owed nothing.
     heard: Time,
     /// The bytes that have been ordered from it and have not come. It may send no others.
     owed: u64,
     requests: VecDeque<Request>,
+    assembly: Assembly,
 }
 
 impl Sources {
@@ -144,6 +144,8 @@ impl Sources {
             next_asking: Time::default(),
             rests,
             visit,
+            paused: None,
+            probes: Vec::new(),
             dials: 0,
             chosen,
             waiting_since,
@@ -161,7 +163,12 @@ impl Sources {
 
     /// The relay to be connected to, and the number of that dial.
     pub fn relay(&self) -> Option<(u32, &NamedRelay)> {
-        self.visit.as_ref().map(|visit| (self.dials, &visit.relay))
+        self.visit.as_ref().map(|visit| (visit.dial, &visit.relay))
+    }
+
+    /// The same, and any relay to stay connected to in case it resumes.
+    pub fn relays(&self) -> impl Iterator<Item = (u32, &NamedRelay)> {
+        self.visit.iter().chain(&self.paused).map(|visit| (visit.dial, &visit.relay))
     }
 
     /// Whether that relay has accepted the console.
@@ -169,8 +176,18 @@ impl Sources {
         self.visit.as_ref().is_some_and(|visit| visit.is_accepted)
     }
 
-    pub fn poll_request(&mut self) -> Option<Request> {
-        self.visit.as_mut()?.requests.pop_front()
+    /// The next request for the connection of a dial.
+    pub fn poll_request(&mut self, dial: u32) -> Option<Request> {
+        let mut visits = self.visit.iter_mut().chain(&mut self.paused);
+        visits.find(|visit| visit.dial == dial)?.requests.pop_front()
+    }
+
+    /// Takes in whether the edge has relays for the console, and unicast of its own to spare.
+    pub fn take_status(&mut self, status: &ChannelStatus) {
+        if status.has_relays && !self.has_relays {
+            self.ask_again();
+        }
+        (self.has_relays, self.spare_unicast) = (status.has_relays, status.spare_unicast);
     }
 
     /// Whether blocks can come with no edge for now.
@@ -190,30 +207,28 @@ impl Sources {
         let current = self.visit.as_ref().map(|visit| visit.relay.key);
         let mut better = named.iter().take_while(|it| Some(it.key) != current);
         self.has_better = better.any(|relay| self.is_rested(now, relay.key));
-        if let Some(visit) = &mut self.visit {
-            match named
-                .iter()
-                .find(|it| (it.key, it.address) == (visit.relay.key, visit.relay.address))
-            {
-                Some(renewed) if *renewed != visit.relay => visit.show(*renewed, self.layout),
-                Some(_) => {}
-                None => self.visit = None,
-            }
-        }
+        self.visit.take_if(|visit| !visit.renew(&named, self.layout));
+        // The edge stops naming a relay whose pause lasts, but its ticket is good for longer.
+        self.paused.iter_mut().for_each(|visit| _ = visit.renew(&named, self.layout));
         (self.named, self.named_at) = (named, Some(now));
     }
 
     pub fn accepted(&mut self, now: Time) {
         if let Some(visit) = self.visit.as_mut().filter(|visit| !visit.is_accepted) {
             (visit.is_accepted, visit.heard) = (true, now);
+            self.paused = None;
         }
     }
 
-    /// Leaves the relay, and rests it.
+    /// Hangs up on the relay, and rests it.
     pub fn fail(&mut self, now: Time, fault: RelayFault) {
-        let Some(Visit { relay, is_accepted, dialled, heard, .. }) = self.visit.take() else {
-            return;
-        };
+        self.leave(now, fault);
+    }
+
+    /// Takes the orders from the relay, and rests it. Returns the visit that this ends.
+    fn leave(&mut self, now: Time, fault: RelayFault) -> Option<Visit> {
+        let visit = self.visit.take()?;
+        let Visit { relay, is_accepted, dialled, heard, .. } = visit;
         // One that was left for this one may only have had a bad moment, and comes before the edge.
         if is_accepted && fault != RelayFault::Slow {
             self.pardon_slow();
@@ -226,19 +241,23 @@ impl Sources {
             self.measures_until = now + FIRST_MEASURE;
         }
         tracing::debug!(relay = %relay.address, ?fault, "leaving a relay");
-        let failures = self.rests.get(&relay.key).map_or(0, |rest| rest.failures);
-        // Tickets differ at random, so a crowd does not come back together.
-        let spread = 0.5 + f32::from(relay.ticket.tag[0]) / 256.0;
         if self.chosen != Some(Source::Edge) && self.failed_at.is_none() {
             self.failed_at = Some(now);
             self.grace = if fault == RelayFault::Slow { GRACE_AFTER_SLOW } else { GRACE };
         }
-        self.rests.insert(relay.key, Rest { since: now, spread, fault, failures: failures + 1 });
+        self.rests.insert(relay.key, Rest::new(now, &relay, fault, self.rests.get(&relay.key)));
+        Some(visit)
     }
 
     /// Has it ask its edge for tickets without waiting for their time.
     pub fn ask_again(&mut self) {
         self.next_asking = Time::default();
+    }
+
+    /// Where a relay's pieces are put together.
+    pub(super) fn assembly(&mut self, source: Source) -> Option<&mut Assembly> {
+        let visit = self.visit.as_mut().filter(|visit| source == Source::Relay(visit.dial));
+        visit.map(|visit| &mut visit.assembly)
     }
 
     /// Counts a piece of a block, and returns whether its source had been asked for so much.
@@ -260,7 +279,7 @@ impl Sources {
     pub(super) fn send(&mut self, source: Source, request: Request, outbox: &mut Outbox) {
         match &mut self.visit {
             _ if source == Source::Edge => outbox.send(request),
-            Some(visit) if source == Source::Relay(self.dials) => {
+            Some(visit) if source == Source::Relay(visit.dial) => {
                 if let Request::Fetch(blocks) = &request {
                     visit.owed +=
                         blocks.iter().map(|it| self.layout.proven_len(*it) as u64).sum::<u64>();
@@ -281,7 +300,7 @@ impl Sources {
         let rested = now - self.last_wanted;
         // Tickets are renewed only while there are orders.
         if rested > TICKET_RENEWAL {
-            (self.visit, self.chosen) = (None, None);
+            (self.visit, self.paused, self.chosen) = (None, None, None);
         }
         // No source is to blame for a time with no orders, or one that the console slept through.
         if !orders.any {
@@ -302,8 +321,15 @@ impl Sources {
         }
         self.last_wanted = now;
         let is_edge = self.chosen == Some(Source::Edge);
-        self.slow_line.measure(rested.min(SILENCE.0 / 2), is_edge, orders.allowance_bps);
+        match self.spare_unicast {
+            true => {
+                self.slow_line.measure(rested.min(SILENCE.0 / 2), is_edge, orders.allowance_bps)
+            }
+            // An edge that rations its unicast is slow on any line.
+            false => self.slow_line.forget(),
+        }
         self.judge(now, orders.allowance_bps);
+        self.watch_silent_relays(now);
         let is_asking = self.ask(now, outbox);
         let is_mid_block = orders.arriving_since.is_some_and(|since| now - since > BLOCK_BEGUN);
         if !is_mid_block && std::mem::take(&mut self.has_better) {
@@ -313,7 +339,7 @@ impl Sources {
         let can_wait = is_mid_block && is_edge;
         if self.visit.is_none()
             && let Some(&relay) = self.candidate(now)
-            && !(can_wait && self.rests.contains_key(&relay.key))
+            && !(can_wait && self.rests.get(&relay.key).is_some_and(|it| it.early_end.is_none()))
         {
             self.dial(now, relay);
         }
@@ -321,7 +347,7 @@ impl Sources {
             self.failed_at.map_or(self.waiting_since.unwrap_or(now) + GRACE, |at| at + self.grace);
         let may_wait = !is_edge && (is_asking || self.visit.is_some()) && now < wait_ends;
         let source = match &self.visit {
-            Some(visit) if visit.is_accepted => Some(Source::Relay(self.dials)),
+            Some(visit) if visit.is_accepted => Some(Source::Relay(visit.dial)),
             _ => (!may_wait && !self.bars_edge()).then_some(Source::Edge),
         };
         self.waiting_since = source.is_none().then(|| self.waiting_since.unwrap_or(now));
@@ -340,11 +366,19 @@ impl Sources {
 
     fn dial(&mut self, now: Time, relay: NamedRelay) {
         self.has_better = false;
-        let (is_accepted, owed, requests) = Default::default();
-        self.visit
-            .insert(Visit { relay, is_accepted, dialled: now, heard: now, owed, requests })
-            .show(relay, self.layout);
         self.dials += 1;
+        let visit = Visit {
+            relay,
+            dial: self.dials,
+            is_accepted: false,
+            may_pause: !self.rests.contains_key(&relay.key),
+            dialled: now,
+            heard: now,
+            owed: 0,
+            requests: VecDeque::new(),
+            assembly: Assembly::of_relay(),
+        };
+        self.visit.insert(visit).show(relay, self.layout);
     }
 
     /// Asks the edge for relays if that is due. Returns whether it has no fresh answer yet.
@@ -367,12 +401,18 @@ impl Sources {
                 false => ACCEPTANCE + 3 * self.round_trip,
             };
             if now - visit.heard > patience {
-                return self.fail(now, RelayFault::Unavailable);
+                let left = self.leave(now, RelayFault::Silent);
+                // On a slow line its late pieces would only get in the edge's way.
+                if now >= self.measures_until && !self.slow_line.is_found() {
+                    self.paused =
+                        left.filter(|it| it.is_accepted && it.may_pause).or(self.paused.take());
+                }
+                return;
             }
         }
         let Some(source) = self.chosen else { return };
         if self.failed_at.is_some_and(|at| now - at >= PROBATION.0)
-            && source == Source::Relay(self.dials)
+            && self.relay().is_some_and(|(dial, _)| source == Source::Relay(dial))
             && let Some(is_poor) = self.pace.has_begun_poorly(now, allowance_bps, SILENCE.1)
         {
             if is_poor {
@@ -386,22 +426,20 @@ impl Sources {
             Some(Verdict::Slow) => self.fail(now, RelayFault::Slow),
             Some(Verdict::LineIsSlow) => self.pardon_slow(),
             Some(Verdict::Fine) if is_relay => {
-                self.visit.iter().for_each(|visit| _ = self.rests.remove(&visit.relay.key));
+                if let Some(visit) = &mut self.visit {
+                    self.rests.remove(&visit.relay.key);
+                    visit.may_pause = true;
+                }
             }
             _ => {}
         }
     }
 
     fn pardon_slow(&mut self) {
-        if !self.is_line_slow() {
+        if !self.slow_line.is_found() {
             self.next_dial = Time::default();
             self.rests.retain(|_, rest| rest.fault != RelayFault::Slow);
         }
-    }
-
-    /// An edge that has nothing to spare is slow on any line.
-    fn is_line_slow(&self) -> bool {
-        self.spare_unicast && self.slow_line.is_found()
     }
 
     fn has_fresh_tickets(&self, now: Time) -> bool {
@@ -416,8 +454,8 @@ impl Sources {
     }
 
     fn is_rested(&self, now: Time, key: RelayKey) -> bool {
-        let end = |rest: &Rest| match self.is_line_slow() {
-            true => rest.since + SLOW_LINES_REST + REST.0.mul_f32(rest.spread),
+        let end = |rest: &Rest| match self.slow_line.is_found() {
+            true => rest.end_on_slow_line(),
             false => rest.end(self.chosen == Some(Source::Edge)),
         };
         now >= self.next_dial.max(self.measures_until)
@@ -425,16 +463,18 @@ impl Sources {
     }
 }
 
-impl Rest {
-    fn end(&self, is_early: bool) -> Time {
-        let is_short =
-            self.fault == RelayFault::Unavailable || self.fault == RelayFault::Slow && is_early;
-        let short = REST.1.min(REST.0 * (1 << (self.failures - 1).min(8)));
-        self.since + if is_short { short } else { REST.1 }.mul_f32(self.spread)
-    }
-}
-
 impl Visit {
+    /// Shows its relay any new ticket, and returns whether the edge still names that.
+    fn renew(&mut self, named: &[NamedRelay], layout: Layout) -> bool {
+        let is_same =
+            |it: &&NamedRelay| (it.key, it.address) == (self.relay.key, self.relay.address);
+        let Some(&renewed) = named.iter().find(is_same) else { return false };
+        if renewed != self.relay {
+            self.show(renewed, layout);
+        }
+        true
+    }
+
     fn show(&mut self, relay: NamedRelay, layout: Layout) {
         self.relay = relay;
         self.requests

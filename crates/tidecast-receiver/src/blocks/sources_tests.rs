@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use tidecast_quic::Availability;
 use tidecast_wire::block_set::BlockSet;
 use tidecast_wire::catalogue::Plan;
 use tidecast_wire::ids::BlockIndex;
@@ -174,7 +175,7 @@ fn download(kinds: &[Kind], slowdown: u32) -> Outcome {
             (at_relay, last) = ((dial, VecDeque::new()), None);
         }
         while kind != Kind::Dies
-            && let Some(request) = download.sources().unwrap().poll_request()
+            && let Some(request) = download.sources().unwrap().poll_request(dial)
         {
             let answer = match (request, kind) {
                 (_, Kind::Absent) => continue,
@@ -246,7 +247,7 @@ fn the_edge_takes_over_within_3_s_from_caches_that_share_a_slow_origin() {
 
 #[test]
 fn a_relay_that_keeps_failing_in_any_way_is_still_tried_every_minute() {
-    for fault in [RelayFault::Unavailable, RelayFault::Slow, RelayFault::Lied] {
+    for fault in [RelayFault::Silent, RelayFault::Unavailable, RelayFault::Slow, RelayFault::Lied] {
         let layout = Layout::new(lone_block_hash(&[0]), 1, 14).unwrap();
         let (mut sources, mut last_tried) = (Sources::new(layout, 1e6), 0);
         for tenth in 0..6000 {
@@ -296,10 +297,32 @@ fn a_console_that_is_always_late_leaves_a_dead_relay() {
     assert!((0..6).any(|look| console.look(600 * look, 0) == Some(Source::Edge)));
 }
 
+/// The probes that a console sends in a minute to a relay that sends no block, and its moves to that relay.
+fn probes_and_moves(answer: Option<Availability>) -> (usize, usize) {
+    let (mut console, mut probes, mut sources) = (Console::new(), 0, Vec::new());
+    for millis in (0..60_000).step_by(100) {
+        sources.push(console.look(millis, 0));
+        while let Some(to) = console.0.poll_probe() {
+            probes += 1;
+            assert!(answer.is_none_or(|said| console.0.hear_probe_answer(at(millis), to, said)));
+        }
+    }
+    sources.dedup();
+    (probes, sources.iter().filter(|it| matches!(it, Some(Source::Relay(_)))).count())
+}
+
+#[test]
+fn a_relay_that_answers_probes_and_sends_nothing_gets_its_console_back_early_only_once() {
+    let (probes, usual_moves) = probes_and_moves(None);
+    assert!((60..100).contains(&probes), "{probes}");
+    assert_eq!(probes_and_moves(Some(Availability::Full(TICK))), (probes, usual_moves));
+    assert_eq!(probes_and_moves(Some(Availability::Open)), (1, usual_moves + 1));
+}
+
 /// The seconds at which a console moves to its relay, on a line that brings so many bytes every 1.5 s.
 fn tries_on_a_line_that_pauses(bytes: usize, spare_unicast: bool) -> Vec<u64> {
     let mut console = Console::new();
-    console.0.spare_unicast = spare_unicast;
+    console.0.take_status(&ChannelStatus { spare_unicast, ..ChannelStatus::default() });
     let bytes = |tenth| if tenth % 15 == 14 { bytes } else { 0 };
     let mut moves = Vec::from_iter(
         (0..1500).map(|tenth| (tenth / 10, console.look(100 * tenth, bytes(tenth)))),

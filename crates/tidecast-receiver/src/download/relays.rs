@@ -20,8 +20,12 @@ impl DownloadState {
         heard: Result<ToConsole<'_>, RelayFault>,
     ) {
         let Some(transfer) = &mut self.transfer else { return };
+        let sources = &mut transfer.fetches.sources;
+        if matches!(heard, Ok(Message::Block { .. })) && sources.resume(now, dial) {
+            transfer.hurry();
+        }
         if transfer.fetches.sources.relay().is_none_or(|(current, _)| current != dial) {
-            return;
+            return transfer.fetches.sources.hang_up(dial);
         }
         let outcome = heard.and_then(|message| match message {
             Message::Block { block, offset, bytes } => transfer

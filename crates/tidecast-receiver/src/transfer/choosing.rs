@@ -131,7 +131,7 @@ impl Transfer {
         };
         let range = &self.membership.plan().channels[usize::from(index)];
         let covered = range.len() as f64 * self.generation_bytes();
-        if self.status.spare_unicast && is_top_up(self.ledger.needed_from(range), covered) {
+        if self.status.allows_bulk_unicast() && is_top_up(self.ledger.needed_from(range), covered) {
             self.ledger.leave_to_unicast(range);
         }
     }

@@ -130,7 +130,7 @@ impl Transfer {
             has_wanted_blocks: !self.is_by_unicast && self.fetches.on_order() > 0,
             lines_bps: self.lines,
             clears_in: if takes_layers { clears_in } else { Duration::ZERO },
-            spare_unicast: self.status.spare_unicast
+            spare_unicast: self.status.allows_bulk_unicast()
                 && !self.rate.follows_housemate()
                 && !self.breaker.blames_link()
                 && !self.links.is_full(),

@@ -46,7 +46,7 @@ impl Transfer {
 
         let is_active = wanted.has_line() && !allowed.paused;
         let unproven = self.layout.length() - self.ledger.proven_bytes();
-        let is_small = self.status.spare_unicast
+        let is_small = self.status.allows_bulk_unicast()
             && self.account.channel_packets == 0
             && is_small(unproven, self.lines.0);
         let has_use = allowed.multicast && !is_small && menu.has_any();
@@ -54,7 +54,7 @@ impl Transfer {
         // Wanted blocks take the whole line for as long as no channel has been joined.
         let goes_first = wanted.has_pending_hurry()
             && self.account.channel_packets == 0
-            && wanted.has_budget(&self.layout, self.status.spare_unicast);
+            && wanted.has_budget(&self.layout, self.status.allows_bulk_unicast());
         self.membership.choose(now, index.filter(|_| is_active && !goes_first), outbox);
         let was_by_unicast = self.is_by_unicast;
         // Asking for a channel is no reason to give up the block that is arriving.
@@ -174,7 +174,7 @@ impl Transfer {
             missing_bytes: self.layout.length().saturating_sub(self.ledger.received_bytes()),
             silence: channel.time_unmeasured(heard_until),
             unicast_bytes: self.account.unicast_bytes,
-            spare_unicast: self.status.spare_unicast,
+            spare_unicast: self.status.allows_bulk_unicast(),
         });
         let limits = (&self.gateway, self.rate.may_overfill());
         let first_step = self.first_step(now);

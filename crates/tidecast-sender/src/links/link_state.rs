@@ -173,6 +173,11 @@ impl LinkState {
         (self.unicast_bps as f64 / self.total.demand_bps.max(1) as f64).min(1.0)
     }
 
+    /// How many of this edge's consoles are fetching over it.
+    pub fn fetching(&self) -> u32 {
+        self.own.fetching
+    }
+
     /// What an even turn gives each of this edge's consoles that is fetching.
     pub fn fair_rate_bps(&self) -> u64 {
         self.queue.rate_bps() / u64::from(self.own.fetching.max(1))

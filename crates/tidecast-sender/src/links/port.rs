@@ -4,6 +4,7 @@
 //! is also cut while channel packets are seen to queue in the machine.
 
 use std::sync::Mutex;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use tidecast_wire::time::Time;
 
@@ -16,7 +17,11 @@ const UNLIMITED_BPS: f64 = 1e13;
 /// Unicast is never held to less, so that hash lists and small fetches go on.
 const LEAST_BPS: f64 = 500e3;
 
-pub(crate) struct Port(Mutex<State>);
+pub(crate) struct Port {
+    state: Mutex<State>,
+    /// What each console that fetches can have. Every session reads it.
+    share_bps: AtomicU64,
+}
 
 struct State {
     rate_bps: f64,
@@ -32,29 +37,30 @@ impl Default for Port {
     fn default() -> Self {
         let mut queue = UnicastQueue::default();
         queue.set_rate(Time::default(), UNLIMITED_BPS as u64);
-        Self(Mutex::new(State {
+        let state = Mutex::new(State {
             rate_bps: UNLIMITED_BPS,
             queue,
             limit_bps: UNLIMITED_BPS,
             has_queued: false,
             reviewed: Default::default(),
-        }))
+        });
+        Self { state, share_bps: u64::MAX.into() }
     }
 }
 
 impl Port {
     pub fn set_rate(&self, rate_bps: u64) {
-        lock(&self.0).rate_bps = rate_bps as f64;
+        lock(&self.state).rate_bps = rate_bps as f64;
     }
 
     pub fn note_queue(&self) {
-        lock(&self.0).has_queued = true;
+        lock(&self.state).has_queued = true;
     }
 
     /// Works out the room for unicast, if that is due. `channel_bytes` is all that the edge's
     /// channels have sent.
     pub fn review(&self, now: Time, channel_bytes: u64) {
-        let state = &mut *lock(&self.0);
+        let state = &mut *lock(&self.state);
         let elapsed = now - state.reviewed.0;
         if elapsed >= PORT_REVIEW {
             let (_, before) = std::mem::replace(&mut state.reviewed, (now, channel_bytes));
@@ -71,11 +77,21 @@ impl Port {
         }
     }
 
+    /// Takes in how many consoles are fetching.
+    pub fn share_among(&self, fetching: u32) {
+        let rate_bps = lock(&self.state).queue.rate_bps();
+        self.share_bps.store(rate_bps / u64::from(fetching.max(1)), Relaxed);
+    }
+
+    pub fn share_bps(&self) -> u64 {
+        self.share_bps.load(Relaxed)
+    }
+
     pub fn book(&self, now: Time, class: Class, bits: u64) -> Ticket {
-        lock(&self.0).queue.book(now, class, bits)
+        lock(&self.state).queue.book(now, class, bits)
     }
 
     pub fn turn(&self, now: Time, class: Class, ticket: Ticket) -> Time {
-        lock(&self.0).queue.turn(now, class, ticket)
+        lock(&self.state).queue.turn(now, class, ticket)
     }
 }

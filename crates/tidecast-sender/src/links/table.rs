@@ -136,6 +136,11 @@ impl LinkTable {
         path.all(|link| self.state(link).has_room_for_handshake(now))
     }
 
+    /// How many consoles are fetching from this edge. All are below the backbone.
+    pub fn fetching(&self) -> u32 {
+        self.state(0).fetching()
+    }
+
     pub fn charge_handshake(&self, now: Time, address: IpAddr) {
         let path = self.map.path(self.map.link_of(address));
         path.for_each(|link| self.state(link).charge_handshake(now));

@@ -66,7 +66,7 @@ pub(super) struct Session {
     told: (Opening, (bool, bool), Time),
     was_told_of_jam: bool,
     told_advice: LinkAdvice,
-    is_edge_stuttering: bool,
+    is_edge_short: bool,
     /// When it was invited to another edge.
     invited: Option<Time>,
     joins: Pacer,
@@ -139,7 +139,7 @@ impl Session {
             turn: Turn::default(),
             contact: Contact::new(now),
             told: Default::default(),
-            is_edge_stuttering: fleet_view.is_stuttering,
+            is_edge_short: is_edge_short(fleet_view, shared),
             was_told_of_jam: false,
             told_advice: LinkAdvice::default(),
             invited: None,
@@ -267,4 +267,10 @@ impl Session {
             self.send_channel_status(context.moment, tell);
         }
     }
+}
+
+/// Whether the edge itself, whatever its links allow, can't send the slowest line's rate to each console that fetches.
+fn is_edge_short(fleet_view: &FleetView, shared: &SharedState) -> bool {
+    let slowest_line_bps = fleet_view.links.map.description().slowest_line_bps;
+    fleet_view.is_stuttering || shared.port.share_bps() < slowest_line_bps
 }

@@ -373,6 +373,7 @@ impl SessionTable {
         if moment.now >= self.last_sweep + tick {
             self.fleet_view = self.shared.fleet_view();
             self.shared.port.review(moment.now, self.shared.stats.multicast_bytes.get());
+            self.shared.port.share_among(self.fleet_view.links.fetching());
             self.passes.review(moment.now, &self.fleet_view.links, &self.shared);
             self.sweep_sources(moment.now - self.last_sweep, connections);
             self.hand_out_keys(moment, connections);

@@ -83,7 +83,7 @@ impl World<'_> {
         (network.severed, network.stranded, network.heartbeat_loss, network.throttle) =
             Default::default();
         network.echo = None;
-        relay.iter_mut().for_each(|relay| relay.is_dead = false);
+        relay.iter_mut().for_each(|relay| (relay.is_dead, relay.is_frozen) = (false, false));
         for index in active.iter() {
             match &scenario.faults[*index].trouble {
                 Trouble::Line(console, Change::Cut | Change::BlockUnicast) => {
@@ -120,6 +120,7 @@ impl World<'_> {
                 }
                 Trouble::KillSender => edges[senders[index]].ailments.dead = true,
                 Trouble::KillRelay => relay.iter_mut().for_each(|relay| relay.is_dead = true),
+                Trouble::FreezeRelay => relay.iter_mut().for_each(|relay| relay.is_frozen = true),
                 Trouble::FreezeEdges(some) => {
                     some.iter().for_each(|e| edges[*e].ailments.frozen = true)
                 }

@@ -21,6 +21,7 @@ mod queue;
 mod random_links;
 mod real_homes;
 mod real_length;
+mod relays;
 mod rivals;
 mod seeds;
 mod slow_disks;

@@ -11,7 +11,7 @@ use tidecast_wire::message::{ChannelStatus, Notice, ToConsole};
 use tidecast_wire::reception::Obstacle;
 use tidecast_wire::time::Time;
 
-use super::{Context, Session};
+use super::{Context, Session, is_edge_short};
 use crate::base::moment::Moment;
 use crate::base::tuning::SWEEP;
 use crate::channels::shared::SharedState;
@@ -95,7 +95,7 @@ impl Session {
         Context { moment, shared, fleet_view, .. }: Context<'_>,
         tell: Tell<'_>,
     ) {
-        self.is_edge_stuttering = fleet_view.is_stuttering;
+        self.is_edge_short = is_edge_short(fleet_view, shared);
         let channel_bps = self.progress.latest().0.channel_bps;
         let most_bps = if self.grants.is_member() { self.attachment.open_bps() } else { 0 };
         self.fetches.channel_bps = channel_bps.min(most_bps);
@@ -114,6 +114,8 @@ impl Session {
         let usable = |opening: Opening| opening.map(|open| open.min(layers.max(1)));
         let acts_on = |it: LinkAdvice| (it.gaps & LayerSet::first(layers), it.on_trial.is_empty());
         let told_full_until = then + Duration::from_millis(self.told_advice.full_ms.into());
+        let is_between_relays =
+            |has_relays| (has_relays || told_spare.1) && !self.fetches.is_empty();
         let wait = match (opening, self.unicast()) {
             // Its reports are answered, and on a jammed link there is no room for more.
             _ if self.progress.latest().0.jammed => return,
@@ -123,8 +125,8 @@ impl Session {
             }
             _ if usable(opening) != usable(told) => SWEEP,
             _ if acts_on(advice) != acts_on(self.told_advice) => SWEEP,
-            // Its first relay takes these fetches off the edge.
-            (_, (_, true)) if !told_spare.1 && !self.fetches.is_empty() => SWEEP,
+            // A relay takes these fetches off the edge, and they must not pass for a slow line's meanwhile.
+            (_, unicast) if unicast != told_spare && is_between_relays(unicast.1) => SWEEP,
             news if news != (told, told_spare) => EPOCH_LENGTH,
             _ => return,
         };
@@ -146,10 +148,9 @@ impl Session {
         LayerSet::first(self.told.0[0]).without(self.told_advice.gaps)
     }
 
-    /// Whether it may take bulk unicast, and whether a relay would send that.
+    /// Whether the edge has bulk unicast for it, and whether a relay has.
     fn unicast(&self) -> (bool, bool) {
-        let has_spare = self.attachment.has_spare_unicast() && !self.is_edge_stuttering;
-        (has_spare || self.relays.has_any, self.relays.has_any)
+        (self.attachment.has_spare_unicast() && !self.is_edge_short, self.relays.has_any)
     }
 
     pub(super) fn send_channel_status(&mut self, moment: Moment<'_>, tell: Tell<'_>) {

@@ -1,0 +1,56 @@
+//! Homes without multicast whose relay fails for a while, where the edges have little for them.
+
+use std::sync::LazyLock;
+use std::time::Duration;
+
+use tidecast_sim::{Cause, Fault, Outcome, Scenario, Trouble, run};
+
+const HOMES: u64 = 15;
+const ONSET: usize = 10;
+
+/// Downloads of 45 s. The edges' ports would give each home a seventh of its line.
+fn homes(faults: Vec<Fault>) -> Outcome {
+    let mut scenario = Scenario { length: 10_000_000, faults, ..Scenario::steady(3, HOMES) };
+    (scenario.relay_bps, scenario.symmetric) = (Some(200_000_000), true);
+    scenario.port_bps = Some(1_500_000);
+    scenario.customers.iter_mut().for_each(|customer| customer.multicast = false);
+    run(&scenario, false).unwrap()
+}
+
+fn with_fault(seconds: u64, trouble: Trouble) -> Outcome {
+    let (at, lasts) = (Duration::from_secs(ONSET as u64), Duration::from_secs(seconds));
+    homes(vec![Fault { at, lasts, trouble }])
+}
+
+/// The most seconds that any home has lost.
+fn worst_delay(outcome: &Outcome) -> f64 {
+    static USUAL: LazyLock<Outcome> = LazyLock::new(|| homes(Vec::new()));
+    let delays = outcome.took.iter().zip(&USUAL.took);
+    delays
+        .map(|(took, usual)| took.unwrap().saturating_sub(usual.unwrap()))
+        .max()
+        .unwrap()
+        .as_secs_f64()
+}
+
+#[test]
+fn a_relay_that_pauses_for_2_s_costs_3_s_and_no_handshake() {
+    let outcome = with_fault(2, Trouble::FreezeRelay);
+    let delay = worst_delay(&outcome);
+    assert!(delay < 3.0, "{delay:.1} s");
+    assert!(outcome.traffic[ONSET..].iter().all(|it| !it.up.contains_key(&Cause::Handshake)));
+}
+
+#[test]
+fn homes_are_back_at_a_relay_within_3_s_of_its_return() {
+    for (seconds, trouble) in [
+        (6, Trouble::FreezeRelay),
+        (20, Trouble::FreezeRelay),
+        (1, Trouble::KillRelay),
+        (6, Trouble::KillRelay),
+        (20, Trouble::KillRelay),
+    ] {
+        let delay = worst_delay(&with_fault(seconds, trouble.clone()));
+        assert!(delay < seconds as f64 + 3.0, "{trouble:?} for {seconds} s cost {delay:.1} s");
+    }
+}
