@@ -581,3 +581,4 @@ Each entry says how a bug showed, what caused it, what was tried and what the fi
 | [1500](bug-1500-channel-data-wiped-the-back-off.md) | Channel data wiped a console's back-off and its wait for a place |
 | [1501](bug-1501-pass-lacked-the-status.md) | A pass holder never returned to its channel after a dip |
 | [1502](bug-1502-relays-hiccup-stranded-its-homes.md) | A relay's pause of 2 s cost its homes 52 s |
+| [1503](bug-1503-outage-passed-for-bad-wifi.md) | An outage passed for bad Wi-Fi |

@@ -41,6 +41,8 @@ pub(crate) struct Routes {
     best: (f64, Time),
     /// When they last brought more than a trickle, or a link may have kept them from that.
     worked: Time,
+    /// When it last looked whether they bring anything at all.
+    looked: Time,
     /// From when unicast has had the line to itself, and has not brought enough.
     unicast_due: Time,
     rng: StdRng,
@@ -56,6 +58,7 @@ impl Routes {
             meter: Meter::default(),
             best: Default::default(),
             worked: Time::default(),
+            looked: Time::default(),
             unicast_due: Time::default(),
             rng: StdRng::seed_from_u64(seed),
         }

@@ -54,6 +54,15 @@ impl Routes {
         (is_needed && !is_over).then_some(FIRST_STEP_BPS)
     }
 
+    /// Takes in whether the console has been without its channel since the last call, for want of a
+    /// key or of any packet. Such a time shows nothing of its home, so what it knows does not age.
+    pub fn note_outage(&mut self, now: Time, is_outage: bool) {
+        let span = now - std::mem::replace(&mut self.looked, now);
+        if is_outage {
+            (self.best.1, self.worked) = (self.best.1 + span, self.worked + span);
+        }
+    }
+
     /// Keeps the best that layers have lately brought by any route.
     pub(super) fn note_best(&mut self, reception: &Reception) {
         let now = reception.now;

@@ -16,7 +16,10 @@ use crate::tuning::{CAP_TEST, SAMPLE, SLOW_LEAVE};
 
 impl Transfer {
     pub(super) fn review_routes(&mut self, now: Time, menu: Menu, outbox: &mut Outbox) {
-        let Some(reception) = self.reception(now, menu) else {
+        let reception = self.reception(now, menu);
+        let is_given_up = reception.as_ref().is_some_and(|it| it.is_given_up);
+        self.routes.note_outage(now, is_given_up || self.membership.granted().is_none());
+        let Some(reception) = reception else {
             return self.routes.rest(now, outbox);
         };
         // Any layer would keep a collapsed link full.

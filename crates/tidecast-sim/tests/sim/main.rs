@@ -13,6 +13,7 @@ mod ledger;
 mod line_start;
 mod links;
 mod lossy_lines;
+mod outages;
 mod overload;
 mod own_line;
 mod planted;
