@@ -28,7 +28,7 @@ use crate::event::PathEstimate;
 use crate::membership::Membership;
 use crate::outbox::{Outbox, Output};
 use crate::path::{Gateway, Monitor, Pauses};
-use crate::policy::{RateController, Wanted};
+use crate::policy::{HeadStart, RateController, Wanted};
 use crate::routes::Routes;
 use crate::shared_links::SharedLinks;
 use crate::tuning::{SAMPLE, SILENCE};
@@ -49,6 +49,7 @@ pub(crate) struct Transfer {
     route_clear_at: Time,
     pub choice: choosing::Choice,
     rate: RateController,
+    head_start: Option<HeadStart>,
     pub breaker: Breaker,
     pub links: SharedLinks,
     pub account: Account,
@@ -109,6 +110,7 @@ impl Transfer {
             choice: Default::default(),
             route_clear_at: now,
             rate: RateController::new(now, slowest, layout.packet_bits() as f64),
+            head_start: None,
             breaker: Breaker::default(),
             links: SharedLinks::new(seed),
             account,

@@ -3,6 +3,7 @@
 mod channel;
 mod decodes;
 mod disk;
+mod head_start;
 mod layers;
 mod rate;
 mod reception;
@@ -15,6 +16,7 @@ pub(crate) use decodes::Decodes;
 pub use decodes::ROWS_IN_MEMORY;
 pub(crate) use disk::Disk;
 pub use disk::DiskSpeed;
+pub(crate) use head_start::{HeadStart, Supply};
 pub(crate) use layers::Menu;
 pub(crate) use rate::{Conditions, LinkWord, RateController, Tried};
 pub(crate) use reception::Reception;

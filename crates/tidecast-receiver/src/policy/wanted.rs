@@ -1,7 +1,7 @@
 //! The ranges that the application wants first, and the room that they get on the line.
 //!
 //! A channel brings no block before it has brought them all, so wanted ones come by unicast. Within a
-//! budget they are *hurried*: channels give up part of the line for them, or start later if none is
+//! budget they are *hurried*: channels give up part of the line for them, or start a little later if none is
 //! joined yet. Past the budget they take only what channels leave, unless the application rations them itself.
 
 use std::collections::BTreeSet;

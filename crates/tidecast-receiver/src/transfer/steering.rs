@@ -7,7 +7,7 @@ use tidecast_wire::time::Time;
 use super::{Allowed, Transfer, cap};
 use crate::membership::Channel;
 use crate::outbox::{Command, Outbox};
-use crate::policy::{Conditions, Menu, Turn, Wanted, is_small};
+use crate::policy::{Conditions, HeadStart, Menu, Supply, Turn, Wanted, is_small};
 use crate::tuning::{FEWEST_PACKETS, HASH_SHARE, MARGIN, SILENCE};
 
 impl Transfer {
@@ -51,10 +51,7 @@ impl Transfer {
             && is_small(unproven, self.lines.0);
         let has_use = allowed.multicast && !is_small && menu.has_any();
         let index = self.best_channel().filter(|_| has_use);
-        // Wanted blocks take the whole line for as long as no channel has been joined.
-        let goes_first = wanted.has_pending_hurry()
-            && self.account.channel_packets == 0
-            && wanted.has_budget(&self.layout, self.status.allows_bulk_unicast());
+        let goes_first = is_active && self.gives_head_start(now, wanted);
         self.membership.choose(now, index.filter(|_| is_active && !goes_first), outbox);
         let was_by_unicast = self.is_by_unicast;
         // Asking for a channel is no reason to give up the block that is arriving.
@@ -87,6 +84,19 @@ impl Transfer {
         };
         self.layers_in_reach =
             if has_use { menu.layers_for(reach_bps).max(probed) as u8 } else { 0 };
+    }
+
+    /// Whether wanted blocks have the whole line, since no channel has been joined yet.
+    fn gives_head_start(&mut self, now: Time, wanted: &Wanted) -> bool {
+        let is_spare = self.status.allows_bulk_unicast();
+        let is_hurried = wanted.has_pending_hurry() && wanted.has_budget(&self.layout, is_spare);
+        if !is_hurried || self.account.channel_packets > 0 {
+            return false;
+        }
+        let supply =
+            Supply { bytes: self.account.unicast_bytes + self.account.hash_bytes, is_spare };
+        let head_start = HeadStart::new(now, &self.layout, self.lines, supply);
+        self.head_start.get_or_insert(head_start).goes_on(now, supply)
     }
 
     /// What all the titles on its line may take together, and what its layers leave of that.

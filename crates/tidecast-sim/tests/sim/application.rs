@@ -51,6 +51,25 @@ fn a_range_that_is_wanted_during_the_first_climb_does_not_wait_for_its_end() {
 }
 
 #[test]
+fn a_range_that_is_wanted_from_the_start_keeps_a_console_off_its_channel_only_briefly() {
+    let play = |port_bps| {
+        let faults = vec![fault(0, 600, Trouble::Want(0, 0..2 << 20))];
+        let mut it = Scenario { length: 24 << 20, port_bps, faults, ..Scenario::steady(1, 1) };
+        it.customers[0].rate_bps = it.provider.fastest_line_bps;
+        run(&it, false).unwrap()
+    };
+    // The whole line needs 4.5 s for that range.
+    let wants = play(None).wants;
+    assert!(wants[0] < Duration::from_secs(6), "{wants:?}");
+    // The first port has less than the slowest line's rate, and the second a third of this line's.
+    for (port_bps, latest) in [(600_000, 1), (1_500_000, 8)] {
+        let seconds = &play(Some(port_bps)).intake[0];
+        let joined = seconds.iter().position(|second| second.channel_bytes > 0).unwrap();
+        assert!(joined <= latest, "it joined in second {joined}, with a port of {port_bps}");
+    }
+}
+
+#[test]
 fn a_token_that_is_renewed_in_time_costs_nothing() {
     let renewed = run(&with_tokens(Vec::new()), false).unwrap();
     let endless = run(&Scenario { token_life: None, ..with_tokens(Vec::new()) }, false).unwrap();
