@@ -583,3 +583,4 @@ Each entry says how a bug showed, what caused it, what was tried and what the fi
 | [1502](bug-1502-relays-hiccup-stranded-its-homes.md) | A relay's pause of 2 s cost its homes 52 s |
 | [1503](bug-1503-outage-passed-for-bad-wifi.md) | An outage passed for bad Wi-Fi |
 | [1504](bug-1504-wanted-range-kept-a-console-off-its-channels.md) | A wanted range kept a console off its channels |
+| [1505](bug-1505-aborted-socket-ended-the-download.md) | An aborted socket ended the download |

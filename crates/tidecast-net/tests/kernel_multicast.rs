@@ -316,3 +316,27 @@ fn only_a_host_beyond_a_router_has_one_whatever_the_default_route_is() {
         );
     });
 }
+
+#[test]
+fn a_console_whose_sockets_are_aborted_opens_them_again() {
+    in_namespaces(|family, senders| {
+        let (mut console, group) = (family.console(), family.group(1));
+        console.join(group, &[family.host(1)]).unwrap();
+        let peer = UdpSocket::bind((family.host(9), 0)).unwrap();
+        peer.set_read_timeout(Some(PATIENCE)).unwrap();
+        let peers_address = peer.local_addr().unwrap();
+        for mark in 1..3 {
+            let others = format!("sport != {}", peers_address.port());
+            system(&format!("ss --kill --udp --all {others}"));
+            console.receive(now(), &mut |_| {}).unwrap();
+            senders[0].send(group, &[mark], 1);
+            assert_eq!(take(&mut console, 1), [(family.host(1), mark, 1)]);
+
+            console.send(peers_address, &[mark], 1);
+            peer.send_to(&[mark], peer.recv_from(&mut [0]).unwrap().1).unwrap();
+            let mut answer = None;
+            console.receive(now() + PATIENCE, &mut |it| answer = Some(it.bytes[0])).unwrap();
+            assert_eq!(answer, Some(mark));
+        }
+    });
+}

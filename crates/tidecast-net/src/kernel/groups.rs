@@ -118,7 +118,8 @@ impl Groups {
         self.join_afresh();
     }
 
-    fn join_afresh(&mut self) {
+    /// Makes every membership again, on new sockets.
+    pub(super) fn join_afresh(&mut self) {
         let groups = |socket: GroupSocket| (socket.joined.clone(), socket.bound);
         for (joined, bound) in std::mem::take(&mut self.sockets).into_iter().map(groups) {
             for (group, sources) in joined {

@@ -137,6 +137,24 @@ impl KernelSocket {
         self.attempt(|| Ok(sendmsg(socket, &batch, &control, MsgFlags::empty(), Some(&to))?))
     }
 
+    /// Replaces sockets that the system has aborted, as some do when the network changes or a device
+    /// dozes. They are numbered as in a wait. A server's keeps its port through that, and still works.
+    fn reopen(&mut self, aborted: &[usize]) -> io::Result<()> {
+        if aborted.is_empty() || !self.is_console {
+            return Ok(());
+        }
+        let has_other_family = self.other_family.is_some();
+        if aborted.contains(&0) {
+            self.unicast = prepared(bind_console(self.unicast.local_addr()?)?)?;
+        }
+        // The next send in that family opens another.
+        self.other_family.take_if(|_| aborted.contains(&1));
+        if aborted.iter().any(|index| *index > usize::from(has_other_family)) {
+            self.groups.join_afresh();
+        }
+        Ok(())
+    }
+
     fn attempt(&self, send: impl Fn() -> io::Result<usize>) -> io::Result<usize> {
         if self.outlet.is_some() { outlet::despite_icmp(&self.unicast, send) } else { send() }
     }
@@ -210,11 +228,11 @@ impl Transport for KernelSocket {
         let sockets = unicast.map(|socket| (socket, None)).chain(group_sockets);
         let ready =
             waker.wait(sockets.clone().map(|(socket, _)| socket.readiness()), deadline - now())?;
-        let mut behind = false;
-        for (_, (socket, joined)) in
+        let (mut behind, mut aborted) = (false, Vec::new());
+        for (index, (socket, joined)) in
             sockets.enumerate().filter(|(index, _)| ready >> index & 1 == 1)
         {
-            behind |= socket.read(&mut self.reader, |run| {
+            let read = socket.read(&mut self.reader, |run| {
                 // A group socket also gets unicast sent to its port, and holds packets of groups since left.
                 if joined.is_some_and(|joined| !run.to.is_some_and(|to| joined.contains_key(&to))) {
                     self.counters.discarded += 1;
@@ -224,8 +242,15 @@ impl Transport for KernelSocket {
                 for bytes in run.packets {
                     each(Datagram { from: run.from, multicast: joined.is_some(), arrived, bytes });
                 }
-            })?;
+            });
+            match read {
+                Err(error) if error.kind() == io::ErrorKind::ConnectionAborted => {
+                    aborted.push(index)
+                }
+                read => behind |= read?,
+            }
         }
+        self.reopen(&aborted)?;
         Ok(behind)
     }
 
