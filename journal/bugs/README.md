@@ -584,3 +584,4 @@ Each entry says how a bug showed, what caused it, what was tried and what the fi
 | [1503](bug-1503-outage-passed-for-bad-wifi.md) | An outage passed for bad Wi-Fi |
 | [1504](bug-1504-wanted-range-kept-a-console-off-its-channels.md) | A wanted range kept a console off its channels |
 | [1505](bug-1505-aborted-socket-ended-the-download.md) | An aborted socket ended the download |
+| [1506](bug-1506-relay-answered-from-the-wrong-address.md) | A relay on every address answered from the wrong one |

@@ -340,3 +340,33 @@ fn a_console_whose_sockets_are_aborted_opens_them_again() {
         }
     });
 }
+
+#[test]
+fn a_server_that_listens_on_every_address_answers_from_the_one_that_was_asked() {
+    in_namespaces(|family, _| {
+        ip(&format!("address add {}{} dev home", family.host(10), family.prefix));
+        let network = Network::default();
+        let (any, any_ipv6) = ("0.0.0.0:4433".parse().unwrap(), "[::]:4433".parse().unwrap());
+        let dual = || KernelSockets.dual_stack_edge(&network, [any, any_ipv6], 2).unwrap();
+        let single = || KernelSockets.edge(&network, any_ipv6, 2).unwrap();
+        for listen in [&dual as &dyn Fn() -> Vec<Socket>, &single] {
+            let mut shards = listen();
+            for host in [9, 10] {
+                let asked = SocketAddr::new(family.host(host), 4433);
+                let peer = UdpSocket::bind((family.host(19 - host), 0)).unwrap();
+                peer.set_read_timeout(Some(PATIENCE)).unwrap();
+                peer.send_to(&[1], asked).unwrap();
+                let (mut from, deadline) = (None, now() + PATIENCE);
+                while from.is_none() && now() < deadline {
+                    for shard in &mut shards {
+                        shard.receive(now(), &mut |it| from = Some(it.from)).unwrap();
+                    }
+                }
+                // One shard sends a packet, and the other a batch of two.
+                shards[0].send(from.unwrap(), &[2], 1);
+                shards[1].send(from.unwrap(), &[3, 4], 1);
+                (0..3).for_each(|_| assert_eq!(peer.recv_from(&mut [0]).unwrap().1, asked));
+            }
+        }
+    });
+}

@@ -2,12 +2,10 @@
 
 use std::io::{self, IoSlice};
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, UdpSocket};
-use std::os::fd::AsRawFd;
 
 use nix::errno::Errno;
-use nix::sys::socket::{ControlMessage, MsgFlags, SockaddrStorage, sendmsg};
 use tidecast_amt::{Batch, Tunnel};
-use tidecast_udp::options;
+use tidecast_udp::{Sending, options};
 
 /// Every tunnel's packets count against the send buffer until they have left the machine.
 const BUFFER: usize = 8 << 20;
@@ -36,12 +34,12 @@ impl Listener {
 
     /// Sends one message.
     pub fn send(&self, tunnel: Tunnel, message: &[u8]) -> nix::Result<()> {
-        self.send_parts(tunnel, &[IoSlice::new(message)], 0)
+        self.send_parts(tunnel, &[IoSlice::new(message)], None)
     }
 
     /// Sends a batch in one call, for the network card or the kernel to cut up.
     pub fn send_batch(&self, Batch { tunnel, parts, size }: Batch<'_>) -> nix::Result<()> {
-        match self.send_parts(tunnel, parts, size as u16) {
+        match self.send_parts(tunnel, parts, Some(size as u16)) {
             // Linux refuses that through IPsec, and in older versions on a card that makes no checksums.
             Err(Errno::EIO) => {
                 let mut messages = parts.iter().flat_map(|part| part.chunks(size));
@@ -51,23 +49,15 @@ impl Listener {
         }
     }
 
-    fn send_parts(&self, tunnel: Tunnel, parts: &[IoSlice<'_>], cut_at: u16) -> nix::Result<()> {
-        let (ipv4, ipv6);
-        let source = match tunnel.relay {
-            IpAddr::V4(own) => {
-                let own = libc::in_addr { s_addr: u32::from_ne_bytes(own.octets()) };
-                ipv4 = libc::in_pktinfo { ipi_ifindex: 0, ipi_spec_dst: own, ipi_addr: own };
-                ControlMessage::Ipv4PacketInfo(&ipv4)
-            }
-            IpAddr::V6(own) => {
-                let own = libc::in6_addr { s6_addr: own.octets() };
-                ipv6 = libc::in6_pktinfo { ipi6_ifindex: 0, ipi6_addr: own };
-                ControlMessage::Ipv6PacketInfo(&ipv6)
-            }
-        };
-        let socket = self.sockets[usize::from(tunnel.relay.is_ipv6())].as_raw_fd();
-        let control = [source, ControlMessage::UdpGsoSegments(&cut_at)];
-        let to = SockaddrStorage::from(tunnel.gateway);
-        sendmsg(socket, parts, &control, MsgFlags::empty(), Some(&to)).map(drop)
+    fn send_parts(
+        &self,
+        tunnel: Tunnel,
+        parts: &[IoSlice<'_>],
+        segment_size: Option<u16>,
+    ) -> nix::Result<()> {
+        let socket = &self.sockets[usize::from(tunnel.relay.is_ipv6())];
+        Sending { from: Some(tunnel.relay), to: tunnel.gateway, segment_size }
+            .send(socket, parts)
+            .map(drop)
     }
 }

@@ -6,9 +6,11 @@ mod bind;
 mod inlet;
 pub mod options;
 mod reader;
+mod send;
 mod wait;
 
 pub use bind::{MAX_DATAGRAM, bind, bind_for_groups, bind_one_family, bind_shared};
 pub use inlet::Inlet;
 pub use reader::{Reader, Run, socket_address};
+pub use send::Sending;
 pub use wait::{MAX_WATCHED, Waker};

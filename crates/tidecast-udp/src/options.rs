@@ -92,12 +92,15 @@ pub fn report_dropped_sends(socket: &impl AsFd, family: IpAddr) -> io::Result<()
 
 /// Asks for only this socket's own groups, and for each packet's destination.
 pub fn receive_own_groups(socket: &impl AsFd, family: IpAddr) -> io::Result<()> {
-    let (all_groups, destination) = match family {
-        IpAddr::V4(_) => (libc::IP_MULTICAST_ALL, libc::IP_PKTINFO),
-        IpAddr::V6(_) => (libc::IPV6_MULTICAST_ALL, libc::IPV6_RECVPKTINFO),
-    };
-    set::<c_int>(socket, level(family), all_groups, &0)?;
-    set::<c_int>(socket, level(family), destination, &1)
+    let name = if family.is_ipv4() { libc::IP_MULTICAST_ALL } else { libc::IPV6_MULTICAST_ALL };
+    set::<c_int>(socket, level(family), name, &0)?;
+    receive_destinations(socket, family)
+}
+
+/// Asks for each packet's destination.
+pub fn receive_destinations(socket: &impl AsFd, family: IpAddr) -> io::Result<()> {
+    let name = if family.is_ipv4() { libc::IP_PKTINFO } else { libc::IPV6_RECVPKTINFO };
+    set::<c_int>(socket, level(family), name, &1)
 }
 
 /// Asks for arrival times, and for runs of packets in one read.

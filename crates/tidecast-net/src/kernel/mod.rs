@@ -3,20 +3,22 @@
 mod groups;
 mod interface;
 mod outlet;
+mod reply_addresses;
 mod router;
 mod watchdog;
 
 use std::io::{self, IoSlice};
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
-use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
+use std::os::fd::{AsFd, BorrowedFd};
+use std::sync::Arc;
 
-use nix::sys::socket::{ControlMessage, MsgFlags, SockaddrStorage, sendmsg};
-use tidecast_udp::{Inlet, Reader, Waker, options};
+use tidecast_udp::{Inlet, Reader, Sending, Waker, options};
 use tidecast_wire::time::Time;
 
 use self::groups::Groups;
 pub use self::interface::has_route;
 use self::outlet::Outlet;
+use self::reply_addresses::ReplyAddresses;
 pub use self::watchdog::{run_watchdog, use_watchdog};
 use crate::{
     Datagram, MulticastPath, Network, Socket, SocketCounters, Sockets, Transport, now, udp,
@@ -37,7 +39,7 @@ impl Sockets for KernelSockets {
 
     fn edge(&self, network: &Network, address: SocketAddr, shards: u8) -> io::Result<Vec<Socket>> {
         settings(network)?;
-        KernelSocket::edge(address, shards)?.into_iter().map(Socket::new).collect()
+        serving(KernelSocket::edge(address, shards)?)
     }
 
     fn dual_stack_edge(
@@ -49,18 +51,32 @@ impl Sockets for KernelSockets {
         settings(network)?;
         let others = udp::bind_one_family(other, shards.into(), SOCKET_BUFFER)?;
         let both = |(socket, other): (KernelSocket, _)| {
-            Socket::new(KernelSocket {
-                other_family: Some(prepared(Inlet::from(other))?),
-                ..socket
-            })
+            Ok(KernelSocket { other_family: Some(prepared(Inlet::from(other))?), ..socket })
         };
-        KernelSocket::edge(one, shards)?.into_iter().zip(others).map(both).collect()
+        let sockets = KernelSocket::edge(one, shards)?.into_iter().zip(others).map(both);
+        serving(sockets.collect::<io::Result<_>>()?)
     }
 
     fn sender(&self, network: &Network, source: IpAddr) -> io::Result<Socket> {
         let (interface, ttl) = settings(network)?;
         Socket::new(KernelSocket::sender(interface, ttl, source)?)
     }
+}
+
+/// A server's sockets. Those that listen on every address answer from the one that was asked.
+fn serving(shards: Vec<KernelSocket>) -> io::Result<Vec<Socket>> {
+    let reply_addresses = Arc::new(ReplyAddresses::new());
+    let serve = |mut shard: KernelSocket| {
+        for socket in [&shard.unicast].into_iter().chain(&shard.other_family) {
+            let address = socket.local_addr()?.ip();
+            if address.is_unspecified() {
+                options::receive_destinations(socket, address)?;
+                shard.reply_addresses = Some(reply_addresses.clone());
+            }
+        }
+        Socket::new(shard)
+    };
+    shards.into_iter().map(serve).collect()
 }
 
 /// A network's interface and hop limit.
@@ -83,6 +99,7 @@ struct KernelSocket {
     groups: Groups,
     /// Only a sender has one.
     outlet: Option<Outlet>,
+    reply_addresses: Option<Arc<ReplyAddresses>>,
     reader: Reader,
     /// Cleared once the path has refused a batch and then taken its packets one by one.
     batching: bool,
@@ -119,6 +136,7 @@ impl KernelSocket {
             is_console: false,
             groups: Groups::new(interface),
             outlet: None,
+            reply_addresses: None,
             reader: Reader::default(),
             batching: true,
             counters: SocketCounters::default(),
@@ -130,11 +148,9 @@ impl KernelSocket {
         self.other_family.as_ref().filter(|_| to.is_ipv6() != self.is_ipv6).unwrap_or(&self.unicast)
     }
 
-    fn send_batch(&self, to: SocketAddr, batch: &[u8], segment_size: u16) -> io::Result<usize> {
-        let control = [ControlMessage::UdpGsoSegments(&segment_size)];
-        let (socket, to) = (self.toward(to).as_raw_fd(), SockaddrStorage::from(to));
-        let batch = [IoSlice::new(batch)];
-        self.attempt(|| Ok(sendmsg(socket, &batch, &control, MsgFlags::empty(), Some(&to))?))
+    fn send_once(&self, sending: Sending, bytes: &[u8]) -> io::Result<usize> {
+        let send = || Ok(sending.send(self.toward(sending.to), &[IoSlice::new(bytes)])?);
+        if self.outlet.is_some() { outlet::despite_icmp(&self.unicast, send) } else { send() }
     }
 
     /// Replaces sockets that the system has aborted, as some do when the network changes or a device
@@ -153,10 +169,6 @@ impl KernelSocket {
             self.groups.join_afresh();
         }
         Ok(())
-    }
-
-    fn attempt(&self, send: impl Fn() -> io::Result<usize>) -> io::Result<usize> {
-        if self.outlet.is_some() { outlet::despite_icmp(&self.unicast, send) } else { send() }
     }
 }
 
@@ -180,11 +192,14 @@ impl Transport for KernelSocket {
             self.other_family = bind_console(to).and_then(prepared).ok();
         }
         self.outlet.iter_mut().for_each(|outlet| outlet.follow_interface(&self.unicast));
+        let from = self.reply_addresses.as_ref().and_then(|addresses| addresses.toward(to));
+        let singly = Sending { from, to, segment_size: None };
+        let batched = Sending { segment_size: Some(segment_size as u16), ..singly };
         let segments = (MAX_BATCH_BYTES / segment_size).clamp(1, MAX_SEGMENTS);
         for batch in packets.chunks(segments * segment_size) {
             let mut refused = false;
             if self.batching && batch.len() > segment_size {
-                match self.send_batch(to, batch, segment_size as u16) {
+                match self.send_once(batched, batch) {
                     Ok(_) => continue,
                     Err(error) => {
                         refused = matches!(
@@ -196,7 +211,7 @@ impl Transport for KernelSocket {
             }
             let failures = self.counters.send_failures;
             for packet in batch.chunks(segment_size) {
-                if let Err(error) = self.attempt(|| self.toward(to).send_to(packet, to)) {
+                if let Err(error) = self.send_once(singly, packet) {
                     self.counters.count_failures(1, error.raw_os_error().unwrap_or(libc::EIO));
                 }
             }
@@ -237,6 +252,9 @@ impl Transport for KernelSocket {
                 if joined.is_some_and(|joined| !run.to.is_some_and(|to| joined.contains_key(&to))) {
                     self.counters.discarded += 1;
                     return;
+                }
+                if let Some((addresses, own)) = self.reply_addresses.as_ref().zip(run.to) {
+                    addresses.note(run.from, own);
                 }
                 let arrived = now() - run.age;
                 for bytes in run.packets {
