@@ -585,3 +585,4 @@ Each entry says how a bug showed, what caused it, what was tried and what the fi
 | [1504](bug-1504-wanted-range-kept-a-console-off-its-channels.md) | A wanted range kept a console off its channels |
 | [1505](bug-1505-aborted-socket-ended-the-download.md) | An aborted socket ended the download |
 | [1506](bug-1506-relay-answered-from-the-wrong-address.md) | A relay on every address answered from the wrong one |
+| [1507](bug-1507-joins-followed-the-address.md) | Groups were joined on the interface with the address, and not on the route's |

@@ -370,3 +370,24 @@ fn a_server_that_listens_on_every_address_answers_from_the_one_that_was_asked() 
         }
     });
 }
+
+#[test]
+fn groups_are_joined_on_the_routes_interface_though_another_has_its_address() {
+    in_private_network(|| {
+        for name in ["unplugged", "working"] {
+            ip(&format!("link add {name} type bridge"));
+            ip(&format!("address add 192.0.2.9/24 dev {name}"));
+        }
+        ip("link set working up");
+        let interface_toward = |source: &str| {
+            let edge = SocketAddr::new(source.parse().unwrap(), 4433);
+            let mut console = KernelSockets.console(&Network::default(), edge).unwrap();
+            console.join(FAMILIES[0].group(1), &[edge.ip()]).unwrap();
+            console.multicast_path().interface.unwrap()
+        };
+        assert_eq!(interface_toward("192.0.2.1"), "working");
+        // An edge on the console's own machine sends from the interface that has its address.
+        ip("address add 198.51.100.1/24 dev working");
+        assert_eq!(interface_toward("198.51.100.1"), "working");
+    });
+}

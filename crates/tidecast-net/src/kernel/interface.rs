@@ -4,12 +4,16 @@ use std::net::{IpAddr, SocketAddr, UdpSocket};
 use std::{fs, io};
 
 use nix::ifaddrs::getifaddrs;
-use nix::net::if_::if_nametoindex;
+use nix::net::if_::{if_indextoname, if_nametoindex};
 
-use super::wildcard;
+use super::{router, wildcard};
 
-/// The interface whose address the system would use to reach `host`.
+/// The interface that leads to `host`. If that is on this machine, it is the one with its address.
 pub(super) fn toward(host: IpAddr) -> Option<String> {
+    // Several interfaces may have one address, so only the route tells which is in use.
+    if let Some(index) = router::interface_toward(host) {
+        return if_indextoname(index).ok()?.into_string().ok();
+    }
     let own = own_address_toward(host)?;
     let found = getifaddrs().ok()?.find(|entry| {
         let v4 = entry.address.and_then(|address| Some(address.as_sockaddr_in()?.ip().into()));

@@ -1,4 +1,4 @@
-//! Asks the kernel for the next hop toward an address, as `ip route get` does (rtnetlink(7)).
+//! Asks the kernel for the next hop and the interface toward an address, as `ip route get` does (rtnetlink(7)).
 
 use std::net::{IpAddr, SocketAddr, SocketAddrV6};
 
@@ -9,19 +9,14 @@ use rustix::net::{
 /// The sizes of `struct nlmsghdr` and `struct rtmsg` together, and of `struct rtattr`.
 const HEADERS: usize = 16 + 12;
 const ATTRIBUTE_HEADER: usize = 4;
+/// The place of `rtm_type` in those headers.
+const ROUTE_TYPE: usize = 16 + 7;
 
 /// The router through which this machine reaches `host`, with no port. It sends no packet.
 ///
 /// A host on this machine or on its own subnet has none, whatever the default route is.
 pub(super) fn toward(host: IpAddr) -> Option<SocketAddr> {
-    let socket =
-        socket_with(AddressFamily::NETLINK, SocketType::RAW, SocketFlags::CLOEXEC, None).ok()?;
-    send(&socket, &request(host.to_canonical()), SendFlags::empty()).ok()?;
-    let mut reply = [0; 1024];
-    // The kernel has answered by the time that the send returns.
-    let (len, _) = recv(&socket, &mut reply, RecvFlags::DONTWAIT).ok()?;
-    let is_route = reply[4..6] == libc::RTM_NEWROUTE.to_ne_bytes();
-    let attributes = reply.get(HEADERS..len).filter(|_| is_route)?;
+    let attributes = &route(host)?[HEADERS..];
     if let Some(ipv4) = attribute::<4>(attributes, libc::RTA_GATEWAY) {
         return Some((ipv4, 0).into());
     }
@@ -31,6 +26,24 @@ pub(super) fn toward(host: IpAddr) -> Option<SocketAddr> {
         router.set_scope_id(u32::from_ne_bytes(attribute(attributes, libc::RTA_OIF)?));
     }
     Some(router.into())
+}
+
+/// The index of the interface by which packets leave for `host`. A host on this machine has none.
+pub(super) fn interface_toward(host: IpAddr) -> Option<u32> {
+    let route = route(host).filter(|route| route[ROUTE_TYPE] != libc::RTN_LOCAL)?;
+    attribute(&route[HEADERS..], libc::RTA_OIF).map(u32::from_ne_bytes)
+}
+
+/// The kernel's answer, with its headers, if there is a route.
+fn route(host: IpAddr) -> Option<Vec<u8>> {
+    let socket =
+        socket_with(AddressFamily::NETLINK, SocketType::RAW, SocketFlags::CLOEXEC, None).ok()?;
+    send(&socket, &request(host.to_canonical()), SendFlags::empty()).ok()?;
+    let mut reply = [0; 1024];
+    // The kernel has answered by the time that the send returns.
+    let (len, _) = recv(&socket, &mut reply, RecvFlags::DONTWAIT).ok()?;
+    let is_route = len >= HEADERS && reply[4..6] == libc::RTM_NEWROUTE.to_ne_bytes();
+    is_route.then(|| reply[..len].to_vec())
 }
 
 fn request(host: IpAddr) -> Vec<u8> {
