@@ -586,3 +586,4 @@ Each entry says how a bug showed, what caused it, what was tried and what the fi
 | [1505](bug-1505-aborted-socket-ended-the-download.md) | An aborted socket ended the download |
 | [1506](bug-1506-relay-answered-from-the-wrong-address.md) | A relay on every address answered from the wrong one |
 | [1507](bug-1507-joins-followed-the-address.md) | Groups were joined on the interface with the address, and not on the route's |
+| [1508](bug-1508-cache-fetched-each-chunk-many-times.md) | The nginx cache fetched a chunk once for each console that missed it |

@@ -234,6 +234,31 @@ fn a_cache_asks_its_origin_again_after_an_answer_that_it_read_late() {
     });
 }
 
+#[test]
+fn a_cache_fetches_a_chunk_once_for_all_who_miss_it_together() {
+    Bridge::run("192.0.2.", "/24", |bridge| {
+        let (work, _edge) = start_fleet(bridge, "1GB");
+        let _origin = bridge.on_new_host(RELAYS[0], || {
+            system("tc qdisc add dev eth0 root tbf rate 8mbit burst 32k latency 200ms");
+            start_relay(&work, RELAYS[0])
+        });
+        let _nginx = start_cache(bridge, &work, 30);
+        work.publish("patch", 1 << 20);
+        wait_to_hold(&work, 2, &["patch"]);
+        bridge.on_new_host(11, || get(&work, 11, "--unicast-only")).succeed();
+        let (path, ticket) = last_request(&work);
+        work.tool("find", &["disk/chunks", "-type", "f", "-delete"]);
+        let before = bridge.bytes(RELAYS[0], SENT);
+        std::thread::scope(|scope| {
+            for _ in 0..4 {
+                scope.spawn(|| assert_eq!(chunk_status(&work, CACHE, &path, &ticket), "200"));
+            }
+        });
+        let copies = (bridge.bytes(RELAYS[0], SENT) - before) as f64 / f64::from(1 << 20);
+        assert!((1.0..1.5).contains(&copies), "{copies}");
+    });
+}
+
 /// The path and the ticket of a console's last request to the cache.
 fn last_request(work: &Workdir) -> (String, String) {
     let log = fs::read_to_string(work.path("requests")).unwrap();
@@ -255,7 +280,7 @@ fn wait_to_be_down(work: &Workdir) {
 }
 
 /// Puts a cache of the first relay in the map, nearer to the homes, and runs nginx with its config.
-/// It waits so many seconds for its origin's word on a ticket.
+/// It waits so many seconds for its origin's word on a ticket, and for a chunk that is on its way.
 fn start_cache(bridge: &Bridge, work: &Workdir, patience: u32) -> Running {
     let root = work.path("").display().to_string();
     let place = format!("--link street --address 192.0.2.{CACHE}:4433 --rate 1Gbit --size 1GB");
@@ -271,6 +296,7 @@ fn start_cache(bridge: &Bridge, work: &Workdir, patience: u32) -> Running {
     let shipped = fs::read_to_string(work.path("nginx/nginx.conf")).unwrap();
     let logged = shipped.replace("access_log off", "access_log requests tickets");
     let logged = logged.replace("read_timeout 1s", &format!("read_timeout {patience}s"));
+    let logged = logged.replace("lock_timeout 500ms", &format!("lock_timeout {patience}s"));
     // A question that finds no idle connection spends that wait in a handshake.
     let handshake = format!("connect_timeout {}s", patience.max(2));
     let logged = logged.replace("connect_timeout 2s", &handshake);
