@@ -11,7 +11,7 @@ use tidecast_trust::{Certificate, FleetDir};
 use tidecast_wire::ids::Name;
 use tidecast_wire::studio::{Studio, StudioId};
 
-use crate::studios::{certificates, possible_owners};
+use crate::plain_name;
 
 /// The studios and the names that a fleet has.
 pub struct StudioNames<'a> {
@@ -29,7 +29,8 @@ pub struct StudioNames<'a> {
 impl<'a> StudioNames<'a> {
     /// Asks the fleet, or its archive if no majority runs.
     pub fn of(fleet: &'a FleetDir) -> Result<Self> {
-        let (mut client, certificates) = (Client::new(fleet)?, certificates(fleet)?);
+        let (mut client, record) = (Client::new(fleet)?, fleet.record()?);
+        let certificates = record.all().filter(|it| it.studio().is_some()).cloned().collect();
         if !client.has_majority() {
             let state = admin::archived_state(fleet)?;
             let (titles, branches) = (&state.catalogue.titles, &state.catalogue.branches);
@@ -144,8 +145,7 @@ impl<'a> StudioNames<'a> {
             return Ok(());
         }
         for name in self.in_use.iter().filter(|name| !known.iter().any(|it| it.owns(name))) {
-            let mut owners =
-                possible_owners(name).map(|it| Studio::without_id(&it[..it.len() - 1]));
+            let mut owners = possible_owners(name);
             if let Some(other) = owners.find(|it| it.name != studio.name && it.overlaps(studio)) {
                 bail!(
                     "its names may overlap another studio's: {name} is in use, and a backup or a copy of this \
@@ -156,6 +156,13 @@ impl<'a> StudioNames<'a> {
         }
         Ok(())
     }
+}
+
+/// The studios that could own a name, the shortest first.
+fn possible_owners(name: &Name) -> impl Iterator<Item = Studio> {
+    let text = name.as_str();
+    let starts = text.match_indices('-').map(|(end, _)| &text[..end]);
+    starts.filter(|start| plain_name(start).is_ok()).map(Studio::without_id)
 }
 
 fn still_has_names(holder: &str) -> String {

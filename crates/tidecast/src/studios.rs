@@ -1,37 +1,27 @@
-//! Which studio a name belongs to. A studio has every name that starts with its own and a hyphen.
+//! Which studio a name belongs to.
 
 use anyhow::Result;
-use tidecast_trust::{Certificate, FleetDir, Role};
+use tidecast_edge::admin::Client;
+use tidecast_trust::{Certificate, FleetDir};
 use tidecast_wire::ids::Name;
+use tidecast_wire::studio::Studio;
 
-use crate::plain_name;
-
-/// The studios that a folder knows of, revoked ones too.
-pub struct Studios {
-    prefixes: Vec<String>,
-}
+/// The studios that a folder or its fleet knows of, revoked ones too. A studio knows only itself.
+pub struct Studios(Vec<Studio>);
 
 impl Studios {
-    pub fn known_to(fleet: &FleetDir) -> Result<Self> {
-        let prefixes = certificates(fleet)?.iter().map(Certificate::prefix).collect();
-        Ok(Self { prefixes })
+    pub fn known_to(fleet: &FleetDir, client: &Client) -> Result<Self> {
+        let recorded = if client.is_studio() { None } else { client.studios()? };
+        let mut studios = recorded.unwrap_or_default();
+        // The history's studio may have taken the place of one that the folder remembers.
+        let mut others = Vec::from_iter(fleet.record()?.all().filter_map(Certificate::studio));
+        others.retain(|other| !studios.iter().any(|it| it.overlaps(other)));
+        studios.extend(others);
+        Ok(Self(studios))
     }
 
-    /// The prefix of the studio that is known to have a name.
+    /// The name of the studio that is known to own a name.
     pub fn owner(&self, name: &Name) -> Option<&str> {
-        let prefixes = self.prefixes.iter().map(String::as_str);
-        prefixes.filter(|prefix| name.as_str().starts_with(prefix)).max()
+        self.0.iter().filter(|studio| studio.owns(name)).map(|studio| studio.name.as_str()).max()
     }
-}
-
-/// The prefixes of the studios that could have a name, shortest first.
-pub fn possible_owners(name: &Name) -> impl DoubleEndedIterator<Item = &str> {
-    let text = name.as_str();
-    let ends = text.match_indices('-').map(|it| it.0);
-    ends.filter(|end| plain_name(&text[..*end]).is_ok()).map(|end| &text[..=end])
-}
-
-/// The oldest first.
-pub fn certificates(fleet: &FleetDir) -> Result<Vec<Certificate>> {
-    Ok(fleet.record()?.all().filter(|it| it.role() == Some(Role::Studio)).cloned().collect())
 }

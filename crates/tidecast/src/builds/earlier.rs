@@ -77,13 +77,14 @@ impl<'a> Shelf<'a> {
         spool: &Path,
     ) -> Result<Self> {
         let (titles, committed) = (client.list()?, client.committed_titles(None)?);
-        let (studios, now) = (Studios::known_to(&fleet)?, seconds(client.time_of_day()?.earliest));
+        let (studios, now) =
+            (Studios::known_to(&fleet, client)?, seconds(client.time_of_day()?.earliest));
         let (product, folder) = (stated.clone(), spool.join("earlier"));
         let mut shelf = Self { fleet, client, titles, committed, studios, product, now, folder };
         if shelf.committed.iter().all(|title| title.product.is_none()) {
             shelf.read_products();
         }
-        shelf.product = product::qualify(stated, name, &shelf.fleet, &shelf.committed)?;
+        shelf.product = product::qualify(stated, name, &shelf.studios, &shelf.committed)?;
         Ok(shelf)
     }
 

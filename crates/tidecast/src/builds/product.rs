@@ -4,7 +4,6 @@ use anyhow::{Context, Result, ensure};
 use clap::Args;
 use tidecast_builds::Product;
 use tidecast_edge::admin::TitleStatus;
-use tidecast_trust::FleetDir;
 use tidecast_wire::ids::Name;
 
 use crate::studios::Studios;
@@ -25,10 +24,10 @@ impl SetProduct {
     pub fn run(self) -> Result<()> {
         self.fleet.change(|client| {
             let titles = client.committed_titles(None)?;
-            let fleet = self.fleet.open()?;
-            let product = qualify(&self.product, &self.names[0], &fleet, &titles)?;
+            let studios = Studios::known_to(&self.fleet.open()?, client)?;
+            let product = qualify(&self.product, &self.names[0], &studios, &titles)?;
             for name in &self.names {
-                let other = qualify(&self.product, name, &fleet, &titles)?;
+                let other = qualify(&self.product, name, &studios, &titles)?;
                 ensure!(
                     other == product,
                     "that would be both {product} and {other}, so give each studio's by itself"
@@ -47,20 +46,17 @@ impl SetProduct {
 pub(super) fn qualify(
     stated: &Product,
     build: &Name,
-    fleet: &FleetDir,
+    studios: &Studios,
     titles: &[TitleStatus],
 ) -> Result<Product> {
     if stated.studio().is_some() {
         return Ok(stated.clone());
     }
-    let studios = Studios::known_to(fleet)?;
     let alike = titles.iter().filter_map(|title| Some((&title.name, title.product.as_ref()?)));
     let alike = Vec::from_iter(alike.filter(|(_, product)| product.name() == stated.name()));
-    // Another admin's folder has no record of studios, but a product shows that its own exists.
+    // The history may lack a studio of 0.6, but a product shows that its own exists.
     let shown = || alike.iter().filter_map(|it| it.1.studio()).find(|studio| is_of(studio, build));
-    let Some(studio) =
-        studios.owner(build).map(|prefix| &prefix[..prefix.len() - 1]).or_else(shown)
-    else {
+    let Some(studio) = studios.owner(build).or_else(shown) else {
         return Ok(stated.clone());
     };
     let own: Product = format!("{studio}/{stated}").parse()?;

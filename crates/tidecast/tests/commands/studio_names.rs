@@ -121,3 +121,13 @@ fn a_forgotten_studio_that_is_revoked_makes_way_if_it_has_used_no_name() {
     work.run(&publish("hawk", "hawk-forge-1"));
     work.refuse(&issue("hawk-forge", "forge"), "would overlap those of studio-hawk");
 }
+
+#[test]
+fn any_admin_gives_a_build_its_studios_product() {
+    let (work, _up) = Workdir::with_fleet();
+    work.run(&issue("hawk", "hawk"));
+    work.run("certificate issue-admin --fleet fleet ana --dir ana");
+    work.tool("sh", &["-c", "mkdir build; echo 1 >build/data"]);
+    work.run("publish --fleet ana build --name hawk-1 --product game --unchecked");
+    assert!(work.run("list --fleet hawk --json").contains("hawk/game"));
+}
