@@ -8,8 +8,10 @@ use tidecast_sender::links::{
     Claims, Demand, LinkUsage, Opening, Supply, TitleCost, TitleUsage, divide,
 };
 use tidecast_wire::catalogue::{LayerIndex, MAX_CHANNELS, Plan};
+use tidecast_wire::ids::ChannelIndex;
 use tidecast_wire::layout::Layout;
 use tidecast_wire::network_map::{LinkIndex, NetworkMap};
+use tidecast_wire::sweep::Sweep;
 
 use super::PORT_FILL;
 use super::flow::{Flow, fair_rate};
@@ -24,7 +26,8 @@ pub(super) struct Network {
     /// Each comes after all those below it, so the root is last.
     links: Vec<Link>,
     cost: Arc<TitleCost>,
-    ordinary_layers: LayerIndex,
+    /// The most layers that a member takes of each channel.
+    most_layers: [LayerIndex; MAX_CHANNELS],
 }
 
 struct Link {
@@ -75,9 +78,13 @@ impl Network {
         (plan, layout): (&Plan, &Layout),
         flows: &dyn Fn() -> Vec<Flow>,
     ) -> Self {
-        let (cost, ordinary_layers) =
-            (TitleCost::new(0, plan, layout).into(), plan.ordinary_layers());
-        let mut network = Self { flows: Vec::new(), links: Vec::new(), cost, ordinary_layers };
+        let cost = Arc::new(TitleCost::new(0, plan, layout));
+        let most_layers = std::array::from_fn(|channel| {
+            let most_bps = Sweep::new(plan, channel as ChannelIndex)
+                .map_or(f64::MAX, |it| it.full_bps(layout));
+            layers_for(&cost, plan.ordinary_layers(), most_bps)
+        });
+        let mut network = Self { flows: Vec::new(), links: Vec::new(), cost, most_layers };
         let mut has_consoles = vec![false; map.indices().len()];
         map.access_links().for_each(|index| has_consoles[usize::from(index)] = true);
         // From the root down, the paths of a link's descendants all begin with its own.
@@ -240,11 +247,11 @@ impl Network {
             crowd += flow.consoles();
             lines_bps += flow.consoles() * flow.line_bps;
         }
-        let is_short = |layers: &LayerIndex| self.cost.bps(*layers) < fastest_bps;
-        let wanted = (0..self.ordinary_layers).take_while(is_short).count() as LayerIndex;
+        let wanted = layers_for(&self.cost, self.most_layers[0], fastest_bps);
         // A crowd spreads over every channel that is open.
         let flowing: [_; MAX_CHANNELS] = std::array::from_fn(|channel| {
-            if (channel as f64) < crowd { wanted.min(link.open_above[channel]) } else { 0 }
+            let layers = wanted.min(self.most_layers[channel]).min(link.open_above[channel]);
+            if (channel as f64) < crowd { layers } else { 0 }
         });
         TitleUsage {
             crowd: crowd.ceil() as u32,
@@ -278,6 +285,11 @@ impl Load {
             slows_repair: self.slows_repair || other.slows_repair,
         };
     }
+}
+
+/// How many of a channel's first layers it takes to reach a rate, up to so many.
+fn layers_for(cost: &TitleCost, most: LayerIndex, rate_bps: f64) -> LayerIndex {
+    (0..most).take_while(|layers| cost.bps(*layers) < rate_bps).count() as LayerIndex
 }
 
 /// Has relays of `ports_bps` meet as much of the claims as they can, and returns how much that is.

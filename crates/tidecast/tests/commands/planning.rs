@@ -50,6 +50,18 @@ fn a_crowd_on_channels_costs_each_link_one_line_and_its_repair() {
 }
 
 #[test]
+fn a_sweep_costs_a_link_only_the_layers_that_its_members_take() {
+    let work = Workdir::new();
+    let map = "slowest_line = '25Mbit'\nfastest_line = '1Gbit'\n\
+               [[link]]\nname = 'backbone'\nrate = '100Gbit'\nprefixes = ['10.0.0.0/8']";
+    fs::write(work.path("map.toml"), map).unwrap();
+    let lines =
+        link(&plan(&work, "--consoles 800"), "backbone")["multicast_bps"].as_f64().unwrap() / 1e9;
+    // Six channels fill the fastest line, and ten sweeps take a quarter to a half of it.
+    assert!((8.0..11.5).contains(&lines), "{lines}");
+}
+
+#[test]
 fn homes_without_multicast_wait_for_their_link_until_it_has_relays() {
     let work = with_west("rate = '1Gbit'\nmulticast = false");
     let crowd = "--consoles 100 --over 0s --relay-rate 1Gbit";
