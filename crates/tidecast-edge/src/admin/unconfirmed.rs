@@ -9,6 +9,7 @@ use std::collections::BTreeSet;
 use std::fs;
 use std::io::ErrorKind;
 use std::path::PathBuf;
+use std::time::UNIX_EPOCH;
 
 use tidecast_fleet::node::CURRENT_FOR;
 use tidecast_fleet::{COPY_FILE, Chain, Format, LocalCopy, Place};
@@ -17,7 +18,7 @@ use tokio::time::{Instant, sleep};
 
 use super::Error;
 use super::link::{RETRY, ask_fleet};
-use super::protocol::{OwnCopy, Request};
+use super::protocol::{OwnCopy, Request, TimeOfDay};
 
 /// How many of the lost bans an error names.
 const MOST_NAMED: usize = 10;
@@ -46,7 +47,9 @@ pub(super) async fn compare(
         match with_line(&latest, line) {
             Some(kept) if kept.contains(latest.head()) => latest = kept,
             Some(kept) => {
-                let bans = kept.bans_lost_to(&latest);
+                let TimeOfDay { earliest, .. } = ask_fleet(fleet, &Request::TimeOfDay {}).await?;
+                let today = earliest.duration_since(UNIX_EPOCH).unwrap_or_default().as_secs();
+                let bans = kept.bans_lost_to(&latest, today);
                 new.extend((!bans.is_empty()).then(|| format!("{line}\n")));
                 lost.extend(bans);
             }

@@ -70,9 +70,21 @@ impl Builds<'_> {
                 parts.map(|(name, _)| Edit::Withdraw(name.clone())).chain(moves).collect()
             }
             Edit::Reschedule(build, at) => self.align_parts(build, Some(*at), intent),
-            Edit::Publish(build, index) => self.align_parts(build, index.release_at, intent),
+            Edit::Publish(build, index) => {
+                let parts = self.align_parts(build, index.release_at, intent);
+                self.restated_time(build, index, intent).into_iter().chain(parts).collect()
+            }
             _ => Vec::new(),
         }
+    }
+
+    /// Notes that a publish has chosen the time which its title has already, as its own entry can't show that.
+    /// A time that a branch's move gave stays the move's, to take back.
+    fn restated_time(&self, name: &Name, title: &Title, intent: &Intent) -> Option<Edit> {
+        let at = self.committed.titles.get(name)?.release_at?;
+        let is_restated = intent.states_time && title.release_at == Some(at);
+        let is_own = !name.is_part() && !self.state.is_timed_by_a_move(name);
+        (is_restated && is_own).then(|| Edit::Reschedule(name.clone(), at))
     }
 
     /// The edits that call off each coming move to a build.

@@ -26,6 +26,8 @@ pub struct Intent {
     pub time: Option<(u64, u64)>,
     /// Whether a build that is new or withdrawn is to wait for a branch.
     pub hold: bool,
+    /// Whether a publish states a release time, and does not merely keep the one that it finds.
+    pub states_time: bool,
     /// The parts that the index which is being published names.
     pub parts: Option<BTreeSet<Name>>,
     /// Indexes and previews for the history to keep.

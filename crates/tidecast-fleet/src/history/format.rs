@@ -57,7 +57,8 @@ fn format_of_title(title: &Title) -> Format {
 impl Intent {
     /// The first format whose leaders all act on it. An earlier leader would skip what it does not know.
     fn format(&self) -> Format {
-        let Self { time: _, hold: _, parts: _, indexes: _, rest: _ } = self;
+        // A leader that skips `states_time` only leaves an alarm standing, which is no reason to refuse a publish.
+        let Self { time: _, hold: _, states_time: _, parts: _, indexes: _, rest: _ } = self;
         Format::V0_6
     }
 }

@@ -12,8 +12,9 @@ use super::state::State;
 
 impl Chain {
     /// Whatever this history has taken access from since it parted from the `winner`, unless that has done
-    /// the same or has undone it.
-    pub fn bans_lost_to(&self, winner: &Self) -> BTreeSet<String> {
+    /// the same or has undone it. A release that was put off is none once its time has come, which `today` tells in
+    /// seconds since 1970.
+    pub fn bans_lost_to(&self, winner: &Self, today: u64) -> BTreeSet<String> {
         let (fork, state, mut lost) = (self.fork_with(winner), winner.state(), BTreeSet::new());
         for (_, edit) in self.orphans(fork, winner) {
             if let Edit::RevokeCertificates(lists) = &edit {
@@ -27,7 +28,9 @@ impl Chain {
             // What is done to a build is done to its index.
             let is_part = |it: &Subject| matches!(it, Subject::Title(name) if name.is_part());
             let open = subjects(&edit).into_iter().filter(|it| !is_part(it));
-            lost.extend(open.filter(|it| state.gives_more(it, &edit)).map(|it| it.to_string()));
+            lost.extend(
+                open.filter(|it| state.gives_more(it, &edit, today)).map(|it| it.to_string()),
+            );
         }
         lost
     }
@@ -35,23 +38,23 @@ impl Chain {
 
 impl State {
     /// Whether an orphan would take something from one of its subjects.
-    fn gives_more(&self, subject: &Subject, orphan: &Edit) -> bool {
+    fn gives_more(&self, subject: &Subject, orphan: &Edit, today: u64) -> bool {
         let catalogue = &self.catalogue;
         let listed = |name| catalogue.titles.get(name).filter(|it| !it.withdrawn);
         let is_sooner = |name, at: &u64| listed(name).is_some_and(|it| it.release_at < Some(*at));
         match (orphan, subject) {
             (Edit::Revoke(_), Subject::Console(console)) => !catalogue.revoked.contains(console),
             (Edit::Withdraw(name), _) => listed(name).is_some(),
-            (Edit::Reschedule(name, at), _) => is_sooner(name, at),
+            (Edit::Reschedule(name, at), _) => today < *at && is_sooner(name, at),
             (Edit::RemoveTokenKey(key), _) => {
                 catalogue.token_keys.as_ref().is_some_and(|keys| keys.contains_key(key))
             }
             (Edit::SetNetwork(map), _) => self.limited_map(map).is_some(),
             (Edit::SetBranch { branch, now, .. }, Subject::Branch(name)) => {
                 catalogue.branches.get(name).is_some_and(|old| {
-                    let (lost, settled) = (branch.as_ref(), old.settled(*now));
+                    let (lost, today) = (branch.as_ref(), today.max(*now));
                     self.rollback(name, lost, *now).is_some()
-                        || held_back(old, lost, *now).settled(*now) != settled
+                        || held_back(old, lost, *now).settled(today) != old.settled(today)
                 })
             }
             _ => false,

@@ -140,6 +140,7 @@ impl Server {
         {
             return Err(Failure::NotNow("it has no whole copy".into()));
         }
+        let intent = Intent { states_time: options.release_at.is_some(), ..intent };
         let title = match self.title(&name) {
             // A repeat. The log still has the last word, since this edge's catalogue may lag.
             Some(title) if title.layout.stored() == layout => {

@@ -89,7 +89,7 @@ impl History {
             };
             winner.store(taken.unwrap_or_default(), Appendix::default());
         }
-        assert_eq!(loser.0.bans_lost_to(&winner.0), [].into());
+        assert_eq!(loser.0.bans_lost_to(&winner.0, NOW), [].into());
         winner.0.state().catalogue.as_ref().clone()
     }
 
@@ -301,7 +301,7 @@ fn a_lost_ban_is_named_until_it_has_returned_or_is_undone() {
     for (nth, (lost, others, named)) in cases.into_iter().enumerate() {
         let (mut loser, mut winner) = (launched(), launched());
         winner.0.push(winner.0.seal_next(Body::Start(Default::default()), [0; 12])).unwrap();
-        let bans = lost(&mut loser).0.bans_lost_to(&others(&mut winner).0);
+        let bans = lost(&mut loser).0.bans_lost_to(&others(&mut winner).0, NOW);
         assert_eq!(String::from_iter(bans), named, "{nth}");
         launched().merged(lost, others);
     }
@@ -331,7 +331,7 @@ fn nor_has_a_full_branch_that_forgets_one_build() {
     ];
     for lost in moves {
         assert_eq!(history.live_after(lost, |it| it), before);
-        assert_eq!(lost(&mut history.clone()).0.bans_lost_to(&history.0), [].into());
+        assert_eq!(lost(&mut history.clone()).0.bans_lost_to(&history.0, NOW), [].into());
     }
     let back = history.live_after(|it| it.set("live", "fix", 0).set("live", "28", 0), |it| it);
     assert!(back.unwrap().ends_with("27 28"));
