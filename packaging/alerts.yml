@@ -266,3 +266,21 @@ groups:
         annotations:
           summary: The port of the relay {{ $labels.relay }} is full.
           action: Add a relay at its link, or find out why the homes there get no multicast.
+
+  # Every edge probes every repeater, and one edge's route may be at fault.
+  - name: tidecast-repeaters
+    rules:
+      - alert: TidecastRepeaterDown
+        expr: max by (job, repeater) (tidecast_repeater_up) == 0
+        for: 2m
+        labels: { severity: ticket }
+        annotations:
+          summary: The repeater at {{ $labels.repeater }} answers no edge.
+          action: Read `journalctl -u tidecast-repeater` on its host. If it runs, let the edges reach its port, and name them in its `--sources`.
+      - alert: TidecastLinkLostRepeaters
+        expr: max by (job, link) (tidecast_repeater_up) == 0
+        for: 2m
+        labels: { severity: page }
+        annotations:
+          summary: Every repeater at the link {{ $labels.link }} is down, so its homes' unicast loads the links above.
+          action: Bring one back. If they are gone for good, take them out of the map with `tidecast network set`.

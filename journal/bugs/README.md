@@ -587,3 +587,6 @@ Each entry says how a bug showed, what caused it, what was tried and what the fi
 | [1506](bug-1506-relay-answered-from-the-wrong-address.md) | A relay on every address answered from the wrong one |
 | [1507](bug-1507-joins-followed-the-address.md) | Groups were joined on the interface with the address, and not on the route's |
 | [1508](bug-1508-cache-fetched-each-chunk-many-times.md) | The nginx cache fetched a chunk once for each console that missed it |
+| [1481](bug-1481-dead-repeaters-went-unseen.md) | A dead repeater appeared nowhere, and the fleet stayed ready |
+| [1482](bug-1482-plan-overstated-multicast.md) | `plan` charged each sweep as a whole line |
+| [1483](bug-1483-a-repeater-answered-the-internets-side.md) | A repeater's default could answer the Internet's side |

@@ -270,6 +270,22 @@ tests:
           - { labels: '{alertname="TidecastRelayDown",job="tidecast",relay="s1"}', value: 1 }
           - { labels: '{alertname="TidecastLinkLostRelays",job="tidecast",link="south"}', value: 1 }
 
+  - name: one link loses one of its repeaters, another all of them, and a third is out of one edge's reach
+    interval: 1m
+    input_series:
+      - { series: 'tidecast_repeater_up{job="tidecast",instance="a",link="north",repeater="n1"}', values: 0x5 }
+      - { series: 'tidecast_repeater_up{job="tidecast",instance="a",link="north",repeater="n2"}', values: 1x5 }
+      - { series: 'tidecast_repeater_up{job="tidecast",instance="a",link="south",repeater="s1"}', values: 0x5 }
+      - { series: 'tidecast_repeater_up{job="tidecast",instance="a",link="west",repeater="w1"}', values: 0x5 }
+      - { series: 'tidecast_repeater_up{job="tidecast",instance="b",link="west",repeater="w1"}', values: 1x5 }
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 5m
+        exp_samples:
+          - { labels: '{alertname="TidecastRepeaterDown",job="tidecast",repeater="n1"}', value: 1 }
+          - { labels: '{alertname="TidecastRepeaterDown",job="tidecast",repeater="s1"}', value: 1 }
+          - { labels: '{alertname="TidecastLinkLostRepeaters",job="tidecast",link="south"}', value: 1 }
+
   - name: a site with one of six edges is cut off, and then an edge elsewhere stops
     interval: 1m
     input_series:

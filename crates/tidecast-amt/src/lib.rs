@@ -13,6 +13,7 @@ pub mod ip;
 pub mod membership;
 pub mod message;
 mod policy;
+pub mod probe;
 mod reader;
 mod relay;
 mod replicator;

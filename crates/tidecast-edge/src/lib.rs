@@ -16,6 +16,7 @@ mod load;
 pub mod memory;
 pub mod metrics;
 mod relay_metrics;
+mod repeaters;
 mod run;
 mod sender;
 mod shard;

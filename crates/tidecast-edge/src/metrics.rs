@@ -99,6 +99,7 @@ impl Edge {
                 let catalogue = self.fleet.catalogue().borrow().clone();
                 match render(
                     (&report, &self.fleet.confirmed()),
+                    &self.stats,
                     &titles,
                     &self.stats.link_statuses(&outcomes),
                     &self.stats.relays.statuses(&catalogue, *self.fleet.wall_clock().start()),
@@ -114,6 +115,7 @@ impl Edge {
 
 fn render(
     (report, confirmed): (&EdgeReport, &State),
+    stats: &Stats,
     titles: &[TitleStatus],
     links: &[LinkStatus],
     relays: &[RelayStatus],
@@ -192,6 +194,7 @@ fn render(
     build.with_label_values(&[&report.version]).set(1);
     crate::link_metrics::register(&registry, links)?;
     crate::relay_metrics::register(&registry, relays)?;
+    crate::repeaters::register_metrics(&registry, stats)?;
     let histograms = crate::title_metrics::register(&registry, titles)?;
     TextEncoder::new().encode_to_string(&[registry.gather(), histograms].concat())
 }

@@ -165,6 +165,12 @@ async fn serve(
             draining,
         ));
     }
+    // A simulated network's addresses mean nothing to the kernel.
+    if let Network::Kernel { .. } = config.network {
+        let sources = [config.console_address].into_iter().chain(config.ipv6_address);
+        let prober = crate::repeaters::Prober::bind(sources.map(|it| it.ip())).await;
+        tokio::spawn(prober.map_err(cannot("probe repeaters"))?.run(fleet.clone(), stats.clone()));
+    }
     tokio::spawn(store.clone().keep_filled(fleet.clone()));
     tokio::spawn(admin::watch_disk(fleet.clone(), store.clone(), stats.clone()));
     tokio::spawn(admin::serve(

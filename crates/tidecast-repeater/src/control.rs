@@ -6,7 +6,7 @@ use std::io;
 use std::os::fd::AsFd;
 use std::time::{Duration, Instant};
 
-use tidecast_amt::{Housemates, Rejection, Relay, Tunnel};
+use tidecast_amt::{Housemates, Rejection, Relay, Tunnel, probe};
 use tidecast_udp::{Reader, Run, Waker};
 
 use crate::interfaces::Interfaces;
@@ -112,7 +112,12 @@ impl<'a> Control<'a> {
         let relay = run.to.filter(|_| may_ask).ok_or(Rejection::Stranger)?;
         let (tunnel, message) =
             (Tunnel { gateway: run.from, relay }, run.packets.next().unwrap_or_default());
-        if let Some(answer) = self.relay.handle(now, tunnel, message)? {
+        let is_from_edge = self.options.sources.iter().any(|edges| edges.contains(&run.from.ip()));
+        let answer = match probe::answer(message, relay).filter(|_| is_from_edge) {
+            None => self.relay.handle(now, tunnel, message)?,
+            to_probe => to_probe,
+        };
+        if let Some(answer) = answer {
             let _the_console_asks_again = self.listener.send(tunnel, &answer);
         }
         Ok(())
@@ -130,7 +135,7 @@ impl<'a> Control<'a> {
             let state = if latest.upstream.is_some() { "" } else { ", which has gone," };
             log(format_args!(
                 "repeating from {upstream}{state} on UDP port {port} to {}",
-                served.join(", ")
+                if served.is_empty() { "nobody: see --serve".into() } else { served.join(", ") }
             ));
             self.interfaces = Some(latest);
         }

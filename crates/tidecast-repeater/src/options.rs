@@ -19,14 +19,15 @@ pub struct Options {
     /// The interface on which multicast arrives
     #[arg(long, value_name = "INTERFACE")]
     pub upstream: String,
-    /// The consoles to serve [default: those on the subnets of every other interface]
+    /// The consoles to serve [default: the subnets of each other interface that has no default route and no public
+    /// IPv4 address]
     #[arg(long, value_name = "PREFIXES", value_delimiter = ',', value_parser = prefix)]
     pub serve: Vec<IpNet>,
     /// The fleet's groups
     #[arg(long, value_name = "PREFIXES", value_delimiter = ',', value_parser = groups)]
     #[arg(default_value = "232.0.0.0/8,ff3e::8000:0/97")]
     pub groups: Vec<IpNet>,
-    /// The addresses of the fleet's edges
+    /// The addresses of the fleet's edges. With --serve, it answers their probes
     #[arg(long, value_name = "PREFIXES", value_delimiter = ',', value_parser = prefix)]
     #[arg(default_value = "0.0.0.0/0,::/0")]
     pub sources: Vec<IpNet>,

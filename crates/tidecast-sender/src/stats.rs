@@ -19,7 +19,9 @@ use crate::base::faults::Faults;
 use crate::base::lock::lock;
 use crate::census::Census;
 use crate::finished::{Credits, FinishedSet, Intake, Sums};
-use crate::links::{LinkStatus, LiveLinks, OutcomeCounter, Outcomes, Relays, SavedOutcomes};
+use crate::links::{
+    LinkStatus, LiveLinks, OutcomeCounter, Outcomes, Relays, RepeaterProbes, SavedOutcomes,
+};
 
 /// An edge that has been silent for this long no longer holds the fleet to its limit on memory.
 const GONE_AFTER: Duration = Duration::from_secs(30);
@@ -61,6 +63,7 @@ macro_rules! stats {
             pub links: LiveLinks,
             /// The relays that are up.
             pub relays: Relays,
+            repeaters: Mutex<RepeaterProbes>,
         }
 
         /// [`Stats`] at one moment.
@@ -163,6 +166,11 @@ impl Stats {
     /// Every link that has had consoles on this edge, worst first.
     pub fn link_statuses(&self, outcomes: &Outcomes) -> Vec<LinkStatus> {
         self.links.statuses(outcomes, &self.census)
+    }
+
+    /// Which of the map's repeaters answer it.
+    pub fn repeaters(&self) -> MutexGuard<'_, RepeaterProbes> {
+        lock(&self.repeaters)
     }
 
     /// Each link of its map, with its rate.

@@ -32,8 +32,8 @@ pub struct Status {
     #[arg(long)]
     links: bool,
     /// Wait up to this long for the fleet to be ready, and exit 0 only if it is: it can serve, no
-    /// edge is catching up or filling, over half of the edges have every title, and if some are
-    /// down, it could lose another
+    /// edge is catching up or filling, over half of the edges have every title, if some are down
+    /// it could lose another, and no release that is to come lacks a relay or a repeater
     #[arg(long, value_name = "TIME")]
     wait: Option<Span>,
 }
@@ -161,6 +161,9 @@ fn print_status(status: &admin::Status, client: &admin::Client) -> Result<()> {
         say!("")?;
         print_relays(&status.relays)?;
     }
+    if status.repeaters.listed > 0 {
+        print_repeaters(&status.repeaters)?;
+    }
     if let Some(links) = &status.links {
         say!("")?;
         print_links(links)?;
@@ -171,6 +174,18 @@ fn print_status(status: &admin::Status, client: &admin::Client) -> Result<()> {
         status.waiting_for.iter().try_for_each(|what| say!("  {what}"))?;
     }
     Ok(())
+}
+
+fn print_repeaters(repeaters: &admin::Repeaters) -> Result<()> {
+    let admin::Repeaters { listed, down, unheard, .. } = repeaters;
+    say!("\nRepeaters: {} of {listed} answer", listed.saturating_sub(down.len() + unheard.len()))?;
+    if down.is_empty() {
+        return Ok(());
+    }
+    print_table(
+        ["DOWN", "LINK"],
+        down.iter().map(|it| [it.address.to_string(), it.link.to_string()]),
+    )
 }
 
 fn state(edge: &EdgeStatus, leads: bool) -> String {

@@ -11,6 +11,7 @@ mod maintenance;
 mod old_archives;
 mod protocol;
 mod publish;
+mod repeaters;
 mod report;
 mod roster;
 mod seeding;
@@ -22,6 +23,7 @@ mod watch;
 
 use std::time::Duration;
 
+pub use self::repeaters::Repeaters;
 pub use client::{BATCH, Ban, Client};
 pub use disk_faults::watch_disk;
 pub use history::{

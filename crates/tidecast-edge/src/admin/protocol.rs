@@ -23,6 +23,7 @@ use tidecast_wire::studio::{Studio, StudioId};
 use tidecast_wire::token::{Fingerprint, TokenKey, TokenKeys};
 
 use super::finished::Finished;
+use super::repeaters::Repeaters;
 use super::{EdgeReport, LinkStatus, RelayStatus, TitleStatus};
 use crate::totals::Totals;
 
@@ -338,6 +339,8 @@ pub(super) struct Report {
     /// The whole fleet's, which `titles` and `links` leave out.
     #[serde(default)]
     pub finished: Finished,
+    #[serde(default)]
+    pub repeaters: Option<Repeaters>,
 }
 
 /// How much a [`Report`] says of titles and relays, of which there may be many thousands.

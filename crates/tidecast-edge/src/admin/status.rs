@@ -18,6 +18,7 @@ use super::finished::Finished;
 use super::link::{EDGE_WAIT, Link};
 use super::protocol::{Answer, Copies, Detail, Report, Request};
 use super::publish::is_studio;
+use super::repeaters::Repeaters;
 use super::roster::Roster;
 use super::{
     EdgeReport, Error, Health, LinkStatus, RelayStatus, TitleStatus, certificates, majority,
@@ -45,7 +46,7 @@ pub struct Status {
     /// Whether it can serve, and waits for nothing.
     pub ready: bool,
     /// The edges that are catching up or filling, those that it can't do without, the titles with too
-    /// few copies, and the relays that lack one, in words.
+    /// few copies, the relays that lack one, and the repeaters that a release lacks, in words.
     pub waiting_for: Vec<String>,
     /// What the operator should know, though the fleet does not wait for it.
     pub warnings: Vec<String>,
@@ -75,6 +76,8 @@ pub struct Status {
     pub titles: Vec<TitleStatus>,
     /// Every relay in the map.
     pub relays: Vec<RelayStatus>,
+    /// The map's repeaters.
+    pub repeaters: Repeaters,
     /// If they were asked for, the links that have had consoles, worst first.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub links: Option<Vec<LinkStatus>>,
@@ -205,6 +208,15 @@ impl Status {
             self.warnings.push(format!("relays that {trouble}: {count} of {}", relays.len()));
         }
         self.relays = relays;
+    }
+
+    fn add_repeaters(&mut self, repeaters: Repeaters) {
+        self.warnings.extend(repeaters.warning());
+        if let Some(awaited) = repeaters.awaited() {
+            self.waiting_for.push(awaited);
+            self.ready = false;
+        }
+        self.repeaters = repeaters;
     }
 
     /// An edge that is down is not waited for, as long as the fleet could lose another and a majority
@@ -409,6 +421,7 @@ pub(super) fn assemble(
     reports.iter().for_each(|report| status.finished.keep_greater(&report.finished));
     status.warnings.extend(warnings);
     status.add_relays(relays);
+    status.add_repeaters(merge_repeaters(&reports));
     status
 }
 
@@ -442,6 +455,17 @@ fn best_known_relays<'a>(reports: impl Iterator<Item = &'a Report>) -> Vec<Relay
         )
     };
     reports.max_by_key(up).map(|report| report.relays.clone()).unwrap_or_default()
+}
+
+/// The repeaters by the edges that probe them. One that is cut off may have an old map, so it counts only if all are.
+fn merge_repeaters(reports: &[&Report]) -> Repeaters {
+    let mut probing = Vec::from_iter(reports.iter().filter(|report| report.repeaters.is_some()));
+    probing.sort_by_key(|report| authority(&report.edge.fleet));
+    let Some(best) = probing.pop() else { return Repeaters::default() };
+    let others = probing.into_iter().filter(|it| it.edge.fleet.current == best.edge.fleet.current);
+    others
+        .flat_map(|it| &it.repeaters)
+        .fold(best.repeaters.clone().unwrap_or_default(), Repeaters::merged)
 }
 
 /// The titles as the edge with most authority has them, with every edge's copies.
@@ -518,6 +542,7 @@ fn summarise(edges: Vec<EdgeStatus>, titles: Vec<TitleStatus>) -> Status {
         edges,
         titles,
         relays: Vec::new(),
+        repeaters: Repeaters::default(),
         links: None,
         roster: Roster::default(),
         heard: Heard::default(),

@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde_json::{Value, json};
-use tidecast_edge::admin::{Health, LinkStatus, Look, RelayStatus, Status, TitleStatus};
+use tidecast_edge::admin::{Health, LinkStatus, Look, RelayStatus, Repeaters, Status, TitleStatus};
 use tidecast_sender::census::Histogram;
 use tidecast_trust::units::Size;
 use tidecast_wire::ids::Name;
@@ -121,12 +121,15 @@ fn fleet(status: &Status, load: &Curve) -> Value {
         let percent = it.state.as_ref().map(|state| state.sent_bps / (it.rate_bps / 100).max(1));
         percent.map(|percent| Reverse((it.titles_missing > 0, percent)))
     });
+    let Repeaters { listed, down, unheard, .. } = &status.repeaters;
     let links = status.links.iter().flatten().filter(|link| link.consoles > 0);
     json!({
         "edges": Vec::from_iter(edges),
         "links": Vec::from_iter(links.take(ROWS).map(link)),
         "relays": Vec::from_iter(relays.iter().copied().take(ROWS).map(relay)),
         "relays_up": [relays.iter().filter(|it| it.state.is_some()).count(), relays.len()],
+        "repeaters_down": Vec::from_iter(down.iter().take(ROWS)),
+        "repeaters_up": [listed.saturating_sub(down.len() + unheard.len()), *listed],
         "archive_fault": status.archive_fault,
         "unconfirmed": status.unconfirmed,
         "load": load.points,

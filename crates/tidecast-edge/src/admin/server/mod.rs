@@ -26,6 +26,7 @@ use super::protocol::{
     Answer, Detail, Done, Edited, Entries, Failure, Head, Locked, Lockout, Network, Offered,
     Recognised, Report, Request, Revocations, Studios, TimeOfDay, TrustedKeys, WORST_LINKS,
 };
+use super::repeaters::Repeaters;
 use super::{EdgeReport, TitleStatus, VERSION};
 use crate::Stats;
 use crate::totals::{self, finished, finished_file};
@@ -195,7 +196,12 @@ impl Server {
                 }
                 let members = fleet.known_members();
                 let finished = Finished::of(&self.stats, &titles, rates);
-                let report = Report { edge, members, titles, links, relays, revoked, finished };
+                let repeaters = match detail {
+                    Detail::Brief | Detail::Probed => None,
+                    Detail::Full | Detail::Live => Repeaters::gather(fleet, &self.stats),
+                };
+                let report =
+                    Report { edge, members, titles, links, relays, revoked, finished, repeaters };
                 reply(send, Ok(report)).await;
             }
             Request::Head {} => {

@@ -120,6 +120,10 @@ function showFleet(fleet) {
   fillTable("relays", ["Relay", "Link", "Consoles", "Sending"], fleet.relays.map(relayRow));
   const [up, all] = fleet.relays_up;
   byId("relays-up").textContent = all ? `Relays: ${up} of ${all} up` : "";
+  const repeaterRow = ({ address, link }) => ["bad", address, link, "down"];
+  fillTable("repeaters", ["Repeater", "Link", "State"], fleet.repeaters_down.map(repeaterRow));
+  const [answering, listed] = fleet.repeaters_up;
+  byId("repeaters-up").textContent = listed ? `Repeaters: ${answering} of ${listed} up` : "";
   const sites = [...new Set(fleet.edges.map((edge) => edge.site))].sort();
   const chips = (site) => fleet.edges.filter((edge) => edge.site === site).map(edgeChip);
   byId("edges").replaceChildren(...sites.map((site) => element("p", [site ? element("b", site) : "", ...chips(site)])));

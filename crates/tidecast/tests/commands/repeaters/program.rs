@@ -1,8 +1,9 @@
 //! Whom the program answers, and how it copes with its machine.
 
 use std::net::UdpSocket;
+use std::time::Duration;
 
-use tidecast_testing::{in_private_network, system};
+use tidecast_testing::{NetworkNamespace, in_private_network, system};
 
 use super::provider::{Provider, within};
 use crate::bridge::Bridge;
@@ -28,7 +29,7 @@ fn by_default_it_answers_the_home_and_not_the_line_and_counts_what_it_drops() {
         for message in [&[][..], &[5, 0, 1], &[0xff; 1400], &DISCOVERY] {
             console.send_to(message, "192.0.2.10:2268").unwrap();
         }
-        console.set_read_timeout(Some(std::time::Duration::from_secs(30))).unwrap();
+        console.set_read_timeout(Some(Duration::from_secs(30))).unwrap();
         let mut answer = [0; 64];
         let (len, from) = console.recv_from(&mut answer).unwrap();
         assert_eq!(answer[..len], [2, 0, 0, 0, 9, 8, 7, 6, 192, 0, 2, 10]);
@@ -36,6 +37,73 @@ fn by_default_it_answers_the_home_and_not_the_line_and_counts_what_it_drops() {
         wait_for("the counts", || {
             ["stranger", "malformed"].map(|it| repeater.rejected(it)) == [2, 3]
         });
+    });
+}
+
+/// Whether a repeater in the present namespace answers a neighbour on a new interface.
+fn answers_on(
+    interface: &str,
+    (own, other): (&str, &str),
+    routes: &[&str],
+    question: &[u8],
+) -> bool {
+    let router = NetworkNamespace::current();
+    let neighbour = NetworkNamespace::enter_new();
+    system(&format!("ip link add eth0 up type veth peer name {interface} netns {}", router.path()));
+    system(&format!("ip address add {other} dev eth0 nodad"));
+    let socket = UdpSocket::bind((other.split('/').next().unwrap(), 0)).unwrap();
+    router.enter();
+    system(&format!("ip address add {own} dev {interface} nodad"));
+    system(&format!("ip link set {interface} up"));
+    routes.iter().for_each(|route| _ = system(&format!("ip route add {route} dev {interface}")));
+    socket.set_read_timeout(Some(Duration::from_millis(500))).unwrap();
+    // The repeater reads its interfaces once a second.
+    let is_answered = (0..6).any(|_| {
+        socket.send_to(question, (own.split('/').next().unwrap(), 2268)).ok();
+        socket.recv(&mut [0; 64]).is_ok()
+    });
+    system(&format!("ip link delete {interface}"));
+    drop(neighbour);
+    is_answered
+}
+
+#[test]
+fn by_default_it_does_not_answer_the_internets_side_though_multicast_comes_by_another() {
+    in_private_network(|| {
+        system("ip link add iptv up type veth peer name iptv-peer");
+        let work = Workdir::new();
+        let mut repeater = work.start("repeater --upstream iptv");
+        repeater.wait_to_print("repeating from iptv");
+        let (private, ipv6) =
+            (("10.0.0.1/24", "10.0.0.2/24"), ("2001:db8::1/64", "2001:db8::2/64"));
+        let cases: [(_, &[&str], _); 8] = [
+            (private, &[], true),
+            (ipv6, &[], true),
+            (private, &["default"], false),
+            (private, &["0.0.0.0/1", "128.0.0.0/1"], false),
+            (ipv6, &["::/0"], false),
+            (("198.51.100.1/24", "198.51.100.2/24"), &[], false),
+            (("100.64.0.1/24", "100.64.0.2/24"), &[], false),
+            (("169.254.0.1/16", "169.254.0.2/16"), &[], false),
+        ];
+        for (addresses, routes, is_home) in cases {
+            let is_answered = answers_on("side", addresses, routes, &DISCOVERY);
+            assert_eq!(is_answered, is_home, "{addresses:?} with {routes:?}");
+        }
+    });
+}
+
+#[test]
+fn outside_its_homes_it_answers_only_the_probes_of_its_edges() {
+    in_private_network(|| {
+        let work = Workdir::new();
+        let mut repeater =
+            work.start("repeater --upstream lo --serve 10.0.0.0/24 --sources 192.0.2.2/32");
+        repeater.wait_to_print("repeating from lo");
+        let probe = [&DISCOVERY[..], b"tidecast probe 1"].concat();
+        let answers = |from, question| answers_on("side", ("192.0.2.1/24", from), &[], question);
+        assert!(answers("192.0.2.2/24", &probe));
+        assert!(!answers("192.0.2.2/24", &DISCOVERY) && !answers("192.0.2.3/24", &probe));
     });
 }
 
