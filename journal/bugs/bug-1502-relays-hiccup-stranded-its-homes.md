@@ -33,6 +33,18 @@ These are the worst of 15 homes in the simulation, whose edges could give each a
 | Dead for 6 s | 49.9 s | 7.2 s |
 | Dead for 20 s | 49.8 s | 19.4 s |
 
+In the lab, each of these ran once, beside a run with no fault on the same seed. The relays had 60 homes, and the repeaters 16.
+
+| Fault | Lost: median, worst |
+|---|---|
+| The only relay pauses for 2 s | 2.1, 2.7 s |
+| One of two relays freezes | 0.3, 1.5 s |
+| One of two relays dies | 0.2, 1.6 s |
+| One of two repeaters freezes, in two runs | -0.6, 4.1 s and 1.9, 3.6 s |
+| One of two repeaters dies, in two runs | 0.1, 2.7 s and 1.2, 2.6 s |
+
+Nothing was changed for repeaters. In their second runs no home went over 1.6 s without data, but two runs of one home differ by about 2 s on a busy machine. So a loss of at most 3 s is not shown for them. A console measures its line afresh on the next repeater, which may be where the rest goes.
+
 ## What failed
 
 - **Cancelling the old orders when the relay resumed** cost 3.2 s in place of 2.4. The relay had already queued a second of blocks, and then sent them again. It now keeps those orders, and the console does not repeat them.

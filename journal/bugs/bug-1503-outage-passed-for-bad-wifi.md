@@ -6,4 +6,6 @@
 
 **Options.** To start the 15 s afresh whenever no layer is held would also excuse a trickle that keeps tripping the circuit breaker, and that home should leave its layers. So the clock only stands still, and only while the console has no key or has given its channel up as silent.
 
+**Left.** On real processes, none of the 12 homes now blames Wi-Fi. But their relay still sent 65 Mbit/s in its busiest 2 s, where it had sent 96. That is probably unicast standing in until the channels have started, as in the simulation.
+
 **Test.** `a_wired_home_does_not_take_it_for_bad_wifi`. The worst of six homes took 25.5 s of its line by unicast after an outage of 30 s, and 11.7 s after one of 45 s. It now takes 2.2 and 2.3 s, while the channels start again. Outages of up to 20 s never showed the fault, as keys outlast their start.
