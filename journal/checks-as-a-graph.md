@@ -56,3 +56,7 @@ Three limits changed. A wait no longer runs past its deadline, by up to 0.3 s as
 ## One XXH3 crate
 
 `twox-hash` stays, since `lz4_flex` needs it anyway. It agreed with `xxhash-rust` on every length up to 5,000, with and without a seed and in pieces.
+
+## A sync of the whole machine
+
+`debootstrap` ends with `sync`, which here never returned after 47 s of work, since a loop device on the machine was stuck. Scripts with broken disks now run beside it. Its system is thrown away, so it now finds a `sync` that does nothing, and runs beside the building of the packages. Putting that first on `PATH` failed, as it sets its own.
