@@ -43,3 +43,9 @@ From 0.7 on, an edge or a command fails on a local copy that is too new, and lea
 ## What the simulation found
 
 One seed in five now begins as a fleet of the last release, whose machines are upgraded and put back among the other faults. Its old build is today's node with a lower limit on formats. Of the first 3,000 seeds, 12 showed [bug 1401](bugs/bug-1401-too-old-image-serves-on.md).
+
+## Letting go of 0.5
+
+A rolling upgrade now goes from 0.6 only. So the commands no longer mend a build's parts after a leader that changed only its index, and edges no longer tell each other their limits on memory in heartbeats, to refuse a list that such a leader would take. All that reads what 0.5 *stored* stays.
+
+0.5 and 0.6 share an ALPN, so no handshake can tell them apart. But 0.5's heartbeats, acknowledgements and reports each lack a field that 0.6 always sends. Those fields are now required, and an edge names the sender of a message that lacks one. To the group, such an edge is simply down.

@@ -254,7 +254,6 @@ fn members_on_every_channel(titles: &[Title]) -> Vec<Vec<u8>> {
         missed_percent: 0,
         unheard: false,
         uptime: None,
-        max_revoked: None,
     });
     heartbeat::encode(&items)
 }

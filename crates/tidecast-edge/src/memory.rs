@@ -5,12 +5,8 @@ use std::time::Duration;
 use std::{fs, thread};
 
 use rustix::process::{Resource, getrlimit};
-use tidecast_fleet::{MemoryLimit, SMALL_EDIT, SpareMemory};
-use tidecast_wire::catalogue::Catalogue;
-use tidecast_wire::ids::ConsoleId;
-use tidecast_wire::time::Time;
+use tidecast_fleet::{MemoryLimit, SpareMemory};
 
-use crate::Stats;
 use crate::context::Context;
 
 /// An edge with few consoles takes this much, and the second for each core, mostly to precode.
@@ -101,30 +97,6 @@ fn group_limit(groups: &str, root: &Path) -> Option<u64> {
         Path::new(group).ancestors().filter_map(read).filter(|limit| *limit < 1 << 60).min()
     };
     groups.lines().filter_map(lowest).min()
-}
-
-/// Refuses revocations that would stop a running edge during an upgrade, since 0.5 neither judges room as a leader nor
-/// tells a leader of its own.
-pub(crate) fn check_room(
-    consoles: &[ConsoleId],
-    catalogue: &Catalogue,
-    stats: &Stats,
-    now: Time,
-) -> Result<(), String> {
-    let revoked = catalogue.revoked.len() as u64;
-    let is_list = consoles.iter().map(|it| it.as_str().len() as u64).sum::<u64>() > SMALL_EDIT;
-    let limits = catalogue.edges.keys().filter_map(|&it| Some((stats.max_revoked(it, now)?, it)));
-    let Some((most, edge)) = limits.filter(|(most, _)| is_list || revoked <= *most).min() else {
-        return Ok(());
-    };
-    let new = consoles.iter().filter(|console| !catalogue.revoked.contains(*console)).count();
-    if new > 0 && revoked + new as u64 > most {
-        return Err(format!(
-            "the limit on edge {edge}'s memory leaves room for {most} revoked consoles, and these \
-             would pass that. Raise the limit, and restart that edge"
-        ));
-    }
-    Ok(())
 }
 
 #[cfg(test)]

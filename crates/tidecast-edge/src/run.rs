@@ -186,8 +186,6 @@ async fn serve(
     tokio::spawn(async move {
         let report = || EdgeReport::gather(&own_fleet, &store, &own_stats, false);
         until(|| shared.is_in_service() || report().health == Health::Voting).await;
-        // Only now, so that an edge which can't start under its limit holds up no list.
-        own_stats.set_max_revoked(edge, memory.map(|it| it.spare.most_borne() as u64), None);
         if shared.is_in_service() {
             tracing::info!(%edge, %address, "serving consoles");
         }

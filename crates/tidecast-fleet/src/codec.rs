@@ -9,6 +9,13 @@ use serde::{Deserialize, Serialize};
 #[error("{0}")]
 pub struct Malformed(String);
 
+impl Malformed {
+    /// Whether the bytes are sound, but from a build that did not have some field yet.
+    pub(crate) fn lacks_a_field(&self) -> bool {
+        self.0.contains("missing field")
+    }
+}
+
 pub fn encode<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
     minicbor_serde::to_vec(value).expect("the fleet's types always encode")
 }

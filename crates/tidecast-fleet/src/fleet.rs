@@ -361,6 +361,9 @@ impl Fleet {
         FleetStatus {
             reachable: self.node.mesh.reachable(),
             current: self.is_current(now),
+            waiting_for: status
+                .waiting_for
+                .map(|it| self.node.mesh.too_old.awaited(now).unwrap_or(it)),
             clock_fault: (seconds > CLOCK_TOLERANCE_S)
                 .then(|| format!("its wall clock is {seconds} s {way} the fleet's")),
             ..status

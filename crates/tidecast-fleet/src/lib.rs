@@ -35,7 +35,7 @@ pub use history::command::{Command, Intent};
 pub use history::edit::Edit;
 pub use history::entry::{ArchiveId, Genesis, Place, Stamp};
 pub use history::lists::RestOfList;
-pub use history::memory::{MemoryLimit, SMALL_EDIT, SpareMemory};
+pub use history::memory::{MemoryLimit, SpareMemory};
 pub use history::roster::{Edge, MAX_VOTERS, Members, Voters, majority};
 pub use history::seal::Flaw;
 pub use history::state::State;

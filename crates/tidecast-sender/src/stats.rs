@@ -8,7 +8,7 @@ use std::sync::{Mutex, MutexGuard};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tidecast_wire::ids::{EdgeId, Name};
+use tidecast_wire::ids::Name;
 use tidecast_wire::refusal::Refusal;
 use tidecast_wire::time::Time;
 use tidecast_wire::title_id::TitleId;
@@ -22,11 +22,6 @@ use crate::finished::{Credits, FinishedSet, Intake, Sums};
 use crate::links::{
     LinkStatus, LiveLinks, OutcomeCounter, Outcomes, Relays, RepeaterProbes, SavedOutcomes,
 };
-
-/// An edge that has been silent for this long no longer holds the fleet to its limit on memory.
-const GONE_AFTER: Duration = Duration::from_secs(30);
-
-type Heard = (Option<u64>, Option<Time>);
 
 /// Whether a figure only rises.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -49,8 +44,6 @@ macro_rules! stats {
             pub admissions: Admissions,
             /// The consoles that are being served each title, by its number.
             downloads: Mutex<BTreeMap<TitleId, u64>>,
-            /// For each edge whose memory is limited, as it last said, and when.
-            max_revoked: Mutex<BTreeMap<EdgeId, Heard>>,
             outcomes: Mutex<OutcomeCounter>,
             intake: Mutex<Intake>,
             finished: Mutex<FinishedSet>,
@@ -198,17 +191,6 @@ impl Stats {
     /// Adds more from then, of which it has only the sums.
     pub fn add_earlier_outcomes(&self, more: Outcomes) {
         self.outcome_counter().earlier.add(more);
-    }
-
-    /// How many revoked consoles fit in an edge's memory, if that is known to be limited and the edge is not gone.
-    pub fn max_revoked(&self, edge: EdgeId, now: Time) -> Option<u64> {
-        let (most, heard) = *lock(&self.max_revoked).get(&edge)?;
-        most.filter(|_| heard.is_none_or(|heard| now < heard + GONE_AFTER))
-    }
-
-    /// Notes that limit, and when it was `heard` if it is another edge's. Heartbeats tell the others of this one's.
-    pub fn set_max_revoked(&self, edge: EdgeId, most: Option<u64>, heard: Option<Time>) {
-        lock(&self.max_revoked).insert(edge, (most, heard));
     }
 
     pub(crate) fn outcome_counter(&self) -> MutexGuard<'_, OutcomeCounter> {

@@ -102,7 +102,7 @@ pub struct Ask {
 }
 
 impl Ask {
-    /// Asks for a piece of the hash list. An edge of 0.5 has no later key than this names, and answers as to a probe.
+    /// Asks for a piece of the hash list. It names the last key there can be, so that it gets none.
     pub fn for_hashes(from: u32) -> Self {
         Self { has: Some(u64::MAX), layers: 0, channel: 0, hashes_from: Some(from) }
     }

@@ -28,9 +28,9 @@ pub struct Pass {
     /// further one. So a pass starts or renews a session only while the edges keep this epoch.
     #[n(3)]
     pub epoch: u64,
-    /// Whose certificate it was given for. An edge of 0.5 does not say.
+    /// Whose certificate it was given for.
     #[n(4)]
-    pub bearer: Option<Box<Bearer>>,
+    pub bearer: Box<Bearer>,
 }
 
 /// The certificate on which a pass rests.
@@ -76,7 +76,7 @@ impl Pass {
         match pass.tag(body, catalogue) {
             // This comparison takes constant time.
             Some(right) if right == *tag => {
-                pass.bearer.iter().try_for_each(|it| it.check(catalogue))?;
+                pass.bearer.check(catalogue)?;
                 Ok(Some(pass))
             }
             Some(_) => Err(Refusal::BadToken),
@@ -111,7 +111,7 @@ mod tests {
             prefix: "a-".into(),
             expires: 9,
             epoch: 5,
-            bearer: None,
+            bearer: Box::new(Bearer { holder: "studio-a".into(), serial: vec![1] }),
         };
         let token = pass.seal(&with_epoch(5, 1)).unwrap();
         assert_eq!(Pass::open(&token, &with_epoch(5, 1)), Ok(Some(pass)));

@@ -355,7 +355,7 @@ pub struct RelayState {
     #[serde(default)]
     #[cbor(n(9), default)]
     pub filling: Vec<u32>,
-    /// The [`holding`] that each of those numbers stands for. A relay of 0.5 does not say, and edges don't pass it on.
+    /// The [`holding`] that each of those numbers stands for. Edges don't pass it on.
     #[serde(skip)]
     #[n(10)]
     pub holdings: Option<Vec<(u32, u64)>>,

@@ -176,8 +176,7 @@ impl Reschedule {
         let name = &self.name;
         let title = self.fleet.change(|client| {
             let time = self.release.time(client, name)?.expect("one of the two is required");
-            let outcome =
-                builds::parts::follow(client, name, client.reschedule(name.clone(), time));
+            let outcome = client.reschedule(name.clone(), time);
             if is_taken(&outcome) {
                 crate::branches::report_postponement(client, name, time);
             }
@@ -230,7 +229,7 @@ impl Withdraw {
         let name = &self.name;
         self.fleet.change(|client| {
             let (before, _) = client.committed_branches()?;
-            let outcome = builds::parts::follow(client, name, client.withdraw(name.clone()));
+            let outcome = client.withdraw(name.clone());
             if is_taken(&outcome) {
                 crate::branches::report_withdrawal(client, name, before);
             }

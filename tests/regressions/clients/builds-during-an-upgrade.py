@@ -1,6 +1,6 @@
-"""A fleet of 0.5 is upgraded one edge at a time, and at each step the commands of both versions publish a preload, put a
-build off and withdraw it. A build's parts must follow it throughout. At the end, a preload that 0.5 published is withdrawn
-after its base, and must come back from its folder. That used to be refused.
+"""A fleet of 0.6 is upgraded one edge at a time, and at each step the commands of both versions publish a preload, put a
+build off and withdraw it. A build's parts must follow it throughout. At the end, a preload that 0.6 published is withdrawn
+after its base, and must come back from its folder.
 """
 
 import json
@@ -11,7 +11,7 @@ from pathlib import Path
 from harness import PROGRAM, sh, verdict
 from harness.provider import Provider
 
-NEW, OLD, PACK = PROGRAM, os.environ["TIDECAST_0_5"], os.urandom(200_000)
+NEW, OLD, PACK = PROGRAM, os.environ["TIDECAST_0_6"], os.urandom(200_000)
 faults: list[str] = []
 
 
@@ -65,5 +65,5 @@ run(NEW, "withdraw old-a-2")
 os.environ["TIDECAST_PRODUCT"] = "old-a"
 sh(f"rm -r old-a-live*; {NEW} publish old-a-2 --name old-a-2 --preload --fleet fleet", check=False)
 if not installs("old-a-live", "old-a-2"):
-    faults.append("the preload of 0.5 does not come back")
+    faults.append("the preload of 0.6 does not come back")
 verdict(bool(faults), f"faults: {faults}")

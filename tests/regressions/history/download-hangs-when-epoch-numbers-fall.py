@@ -24,7 +24,9 @@ def case(lab):
         lab.start(0, program=os.environ["TIDECAST_0_5"])
         need(lab.can_serve(60), "the edge did not start")
 
+    new, lab.program = lab.program, os.environ["TIDECAST_0_5"]
     lab.init(1, "--slowest-line", "4Mbit")
+    lab.program = new
     lab.install(0)
     restart()
     lab.publish("game", size=25_000_000)

@@ -26,7 +26,8 @@ def case(lab):
     need(until(lambda: lab.gets("game"), 60), "0.5 does not serve")
     say(f"0.5 serves with a history of {Path('host-0/data/history').stat().st_size} bytes")
     lab.stop(how=signal.SIGTERM)
-    lab.start(0, program=new)
+    lab.program = new
+    lab.start(0)
     return not (lab.is_ready(seconds=15) and lab.gets("game")), log_end(0)
 
 

@@ -380,10 +380,7 @@ impl Client {
 
     /// Every title, or one and its parts, with the changes that wait for the archive. Copies are not counted.
     pub fn committed_titles(&self, of: Option<&Name>) -> Result<Vec<TitleStatus>, Error> {
-        let Titles { mut titles } =
-            self.ask(Request::Titles { committed: true, of: of.cloned() })?;
-        // An edge of 0.5 sends them all.
-        titles.retain(|title| of.is_none_or(|of| title.name.whole() == of.as_str()));
+        let Titles { titles } = self.ask(Request::Titles { committed: true, of: of.cloned() })?;
         Ok(titles)
     }
 

@@ -75,13 +75,6 @@ impl Link {
             match self.ask(&request, FLEET_WAIT).await {
                 Ok(Offered { head }) if head != after && chain.contains(head) => after = head,
                 Ok(_) => return Ok(()),
-                Err(Failure::Incompatible(_)) => {
-                    return Err(Failure::Refused(
-                        "an edge is too old to take the bans that wait for the archive. Upgrade it, \
-                         or move the folder's history-unconfirmed aside and then make those bans again"
-                            .into(),
-                    ));
-                }
                 Err(failure) => return Err(failure),
             }
         }

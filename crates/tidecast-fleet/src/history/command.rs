@@ -12,7 +12,7 @@ use super::lists::RestOfList;
 /// An edit, with what the leader must know to work out all that follows from it.
 #[derive(Clone, Debug)]
 pub struct Command {
-    /// A leader of 0.5 makes this alone.
+    /// What the command names.
     pub edit: Edit,
     /// It is never stored.
     pub intent: Intent,

@@ -48,7 +48,7 @@ impl Fleet {
         self.committed.judge((edit, &intent), seen, &self.served.catalogue).map(|it| self.store(it))
     }
 
-    /// One entry, as a leader of 0.5 may have written it.
+    /// One entry, whose edits nobody has judged.
     pub fn store(&mut self, edits: Vec<Edit>) {
         self.slot += 1;
         let verdicts = Vec::from_iter(edits.iter().cloned().map(Verdict::Made));

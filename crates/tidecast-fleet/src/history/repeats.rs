@@ -12,7 +12,7 @@ use super::guard::Subject;
 use super::state::State;
 use crate::codec;
 
-/// Names that take less than this stay, so that a leader of 0.5 sees them too.
+/// Names that take less than this stay, since finding their bits takes a walk through the consoles.
 const LEAST_BYTES: usize = 4096;
 
 impl Repeats {

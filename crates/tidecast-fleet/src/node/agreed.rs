@@ -41,10 +41,8 @@ pub struct Agreed {
     pub era_began: FleetTime,
     pub epochs: Vec<Epoch>,
     /// An epoch that began too soon to be marked first. No edge shows it, or a later one, until this is cleared.
-    #[serde(default)]
     pub withheld: Option<u64>,
     /// The chain's count of expulsions as of the last epoch, and the first epoch that had that count.
-    #[serde(default)]
     pub expulsions: (usize, u64),
     /// By when the keys of every earlier group and era have run out.
     pub stragglers_until: FleetTime,

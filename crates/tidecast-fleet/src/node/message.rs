@@ -74,7 +74,6 @@ pub struct Append {
     pub committed: Option<Arc<Agreed>>,
     pub progress: Progress,
     /// The latest that it has heard of. A follower that missed a move has no other word of it.
-    #[serde(default)]
     pub archive: ArchiveId,
 }
 
@@ -101,7 +100,6 @@ pub struct Ack {
     pub time: Option<Reading>,
     /// What it has counted since it heard of the era, if it has no time to give.
     pub floor: Option<(Era, FleetTime)>,
-    #[serde(default)]
     pub room: Box<Room>,
 }
 
@@ -130,7 +128,6 @@ pub struct Holds {
     /// The last slot that it has found in its own archive, and whether that still answers.
     pub archived: u64,
     pub reaches_archive: bool,
-    #[serde(default)]
     pub writes: Writes,
     /// Whether it has a ban that the leader has yet to decide.
     pub has_bans: bool,
@@ -180,10 +177,9 @@ pub struct Request {
     pub intent: Intent,
     /// Whether it is a restriction from an entry that lost its slot.
     pub is_orphan: bool,
-    /// Whether it is a publish from such an entry. A leader that does not know this field takes it for a new one.
-    #[serde(default)]
+    /// Whether it is a publish from such an entry.
     pub is_lost_publish: bool,
-    /// The title that an orphan withdraws, if its publish was lost too. As a publish, such a leader would serve it.
+    /// The title that an orphan withdraws, if its publish was lost too.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub withdrawn: Option<Box<Title>>,
 }
@@ -227,13 +223,10 @@ pub struct Report {
     pub member: Option<Incarnation>,
     pub stance: Stance,
     /// Whether it hears a leader, and is current.
-    #[serde(default)]
     pub is_led: bool,
     /// Whether its chain has its own removal.
-    #[serde(default)]
     pub has_left: bool,
     /// The leader to which it would pass messages on.
-    #[serde(default)]
     pub reaches: Option<EdgeId>,
 }
 

@@ -112,8 +112,13 @@ impl Listener {
         (from, address): (EdgeId, SocketAddr),
         mut stream: RecvStream,
     ) -> Option<()> {
-        let message = codec::decode(&stream.read_to_end(MAX_NODE_MESSAGE).await.ok()?)
-            .inspect_err(|error| tracing::debug!(%from, %error, "dropped a message"));
+        let message = codec::decode(&stream.read_to_end(MAX_NODE_MESSAGE).await.ok()?);
+        if let Err(error) = &message {
+            tracing::debug!(%from, %error, "dropped a message");
+            if error.lacks_a_field() {
+                self.mesh.too_old.note(from, tidecast_net::now());
+            }
+        }
         let incoming = Incoming::Message(message.ok()?);
         self.arrivals.send(Arrival { from, address, incoming }).await.ok()
     }

@@ -19,6 +19,7 @@ use super::gatekeeper::Gatekeeper;
 use super::peer::PeerConnections;
 use super::quic::{Dialer, Kind, bind};
 use super::service::{Service, open_stream};
+use super::too_old::TooOld;
 use crate::error::Error;
 use crate::{codec, rpc};
 
@@ -40,6 +41,7 @@ pub struct Mesh {
     peers: RwLock<BTreeMap<EdgeId, Arc<PeerConnections>>>,
     /// Removed edges, which get the messages that are sent to them and count for nothing else.
     former: Mutex<BTreeMap<EdgeId, PeerConnections>>,
+    pub too_old: TooOld,
     pub clocks: Arc<Clocks>,
     pub gatekeeper: Arc<Gatekeeper>,
 }
@@ -69,6 +71,7 @@ impl Mesh {
             configured: config.peers.iter().map(|peer| (peer.id, peer.peer_address)).collect(),
             peers: RwLock::default(),
             former: Mutex::default(),
+            too_old: TooOld::default(),
             gatekeeper: Gatekeeper::new(credentials, clocks.clone()).into(),
             clocks,
         };

@@ -12,3 +12,4 @@ pub mod mesh;
 mod peer;
 pub mod quic;
 pub mod service;
+mod too_old;

@@ -146,9 +146,7 @@ impl ChannelSender {
                 missed_percent,
                 unheard,
                 uptime,
-                max_revoked,
             } => {
-                self.shared.stats.set_max_revoked(from, max_revoked, Some(now));
                 let (hears_me, standing) =
                     (hears.contains(&self.me), Standing { impaired, missed_percent, unheard });
                 self.shared.stats.relays.hear_edge(now, from, uptime);
@@ -290,7 +288,6 @@ impl ChannelSender {
                 missed_percent,
                 unheard,
                 uptime: Some(now - *self.started.get_or_insert(now)),
-                max_revoked: self.shared.stats.max_revoked(self.me, now),
             });
             demand_items.append(&mut self.answers);
             self.repeated = self.peers.cut_from_another();

@@ -53,9 +53,7 @@ pub enum Item {
         /// How long it has been running.
         #[n(8)]
         uptime: Option<Duration>,
-        /// How many revoked consoles fit in its memory, if that is limited.
-        #[n(9)]
-        max_revoked: Option<u64>,
+        // Version 0.6 sends a field 9.
     },
     /// Its consoles below a link.
     #[n(1)]

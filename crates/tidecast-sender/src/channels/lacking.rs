@@ -14,7 +14,7 @@ const PAGE: u32 = 4096;
 
 /// Of title numbers in rising order, those to list and the items for the rest.
 pub(super) fn tell(titles: &[u32]) -> (Vec<u32>, impl Iterator<Item = Item>) {
-    // An edge of 0.5 reads only the list, and the newest titles are the likeliest to be wanted.
+    // A page may be lost, and the newest titles are the likeliest to be wanted.
     let (rest, listed) = titles.split_at(titles.len().saturating_sub(LISTED));
     let pages = rest.chunk_by(|a, b| a / PAGE == b / PAGE).map(|titles| {
         let mut bits = Vec::new();

@@ -62,7 +62,7 @@ enum Voucher {
     /// The map, which lists it as a relay.
     Map(Box<RelayKey>),
     /// An edge, which has seen its publisher's certificate.
-    Pass(Option<Box<Bearer>>),
+    Pass(Box<Bearer>),
 }
 
 impl Identity {
@@ -203,7 +203,7 @@ impl Identity {
 
     /// Whether it downloads on the strength of a studio's certificate.
     pub fn is_studio(&self) -> bool {
-        matches!(&self.voucher, Voucher::Pass(Some(bearer)) if bearer.is_studio())
+        matches!(&self.voucher, Voucher::Pass(bearer) if bearer.is_studio())
     }
 
     pub fn is_relay(&self) -> bool {
@@ -283,9 +283,7 @@ impl Identity {
         let is_in_time =
             || time.judge(|now| (now < self.lapses()).then_some(()).ok_or(Refusal::TokenExpired));
         let (key, then) = match &self.voucher {
-            Voucher::Pass(bearer) => {
-                return bearer.iter().try_for_each(|it| it.check(catalogue)).and(is_in_time());
-            }
+            Voucher::Pass(bearer) => return bearer.check(catalogue).and(is_in_time()),
             Voucher::TokenKey(key, then) => (key, then),
             Voucher::Map(key) => return relay_for(**key, &self.name, catalogue).map(drop),
         };

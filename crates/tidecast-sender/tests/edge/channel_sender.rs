@@ -27,7 +27,6 @@ fn heartbeat_of(hears: &[u16], lacks: &[u32]) -> Item {
         missed_percent: 0,
         unheard: false,
         uptime: None,
-        max_revoked: None,
     }
 }
 

@@ -2,7 +2,6 @@
 
 mod earlier;
 mod folder;
-pub mod parts;
 mod patches;
 mod product;
 mod spool;

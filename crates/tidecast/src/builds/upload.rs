@@ -10,7 +10,7 @@ use tidecast_edge::admin::{self, BuildIndex, PublishOptions, Published, TitleSta
 use tidecast_fleet::HELD;
 use tidecast_wire::ids::Name;
 
-use super::{FolderOptions, Publisher, parts};
+use super::{FolderOptions, Publisher};
 use crate::titles::{check_taken, put};
 
 impl Publisher<'_> {
@@ -37,7 +37,7 @@ impl Publisher<'_> {
         let named = BTreeSet::from_iter(named.map(|part| part.name()).chain(preview.clone()));
         let mut sent = BTreeSet::from_iter(preview.clone());
         let send = |(part, path): &(Part, PathBuf), release_at: Option<u64>| {
-            // The leader gives a part its build's time. This one is for edges of 0.5.
+            // A plain part has its build's time from the start, so that it never passes for a preload's.
             let release_at = release_at.filter(|_| part.owner == *self.name && part.key.is_none());
             let options = PublishOptions { release_at, ..self.options };
             put(self.client, (path, None), &part.name(), options)
@@ -67,8 +67,7 @@ impl Publisher<'_> {
         if let Some(name) = &preview {
             check_taken(put_index(keyless, name, None)?)?;
         }
-        let published = put_index(index, self.name, release_at)?;
-        let published = parts::follow(self.client, self.name, published)?;
+        let published = put_index(index, self.name, release_at)??;
         send_lost(None).context("the build is listed, but the edges have lost a part of it")?;
         Ok((published, sent))
     }

@@ -17,8 +17,7 @@ const AT_ONCE: usize = 32;
 
 impl Server {
     pub(super) async fn keep_indexes(self: Arc<Self>) {
-        // A leader of 0.5 keeps none, so each leader is offered each index once.
-        let (mut offered, mut to_leader) = (HashSet::new(), None);
+        let mut kept = HashSet::new();
         // The history stores each refusal, so one stands until something else has changed.
         let mut refused_at = None;
         loop {
@@ -31,35 +30,29 @@ impl Server {
             {
                 continue;
             }
-            if to_leader.replace((status.group, status.term)) != to_leader {
-                offered.clear();
-            }
             let mut indexes = Vec::new();
             for (name, title) in catalogue.titles.iter().filter(|it| !it.1.withdrawn) {
                 let (layout, object) = (title.layout.stored(), title.layout.object());
                 if layout.length() > MAX_INDEX_BYTES
-                    || offered.contains(&object)
+                    || kept.contains(&object)
                     || indexes.len() == AT_ONCE
                     || !(name.is_preview() || catalogue.is_build(name))
                 {
                     continue;
                 }
                 if let Ok(Some(_)) = self.fleet.index(object).await {
-                    offered.insert(object);
-                } else if let Some(bytes) = self.read_whole(title.copy().stored()).await {
-                    indexes.push((object, bytes));
+                    kept.insert(object);
+                } else {
+                    indexes.extend(self.read_whole(title.copy().stored()).await);
                 }
             }
-            let (objects, indexes): (Vec<_>, Vec<_>) = indexes.into_iter().unzip();
-            let (no_change, stamp) = (Edit::Unrevoke(Vec::new()), Stamp::new(Place::default()));
-            let intent = Intent { indexes, ..Intent::default() };
-            if objects.is_empty() {
+            if indexes.is_empty() {
                 continue;
             }
-            match self.edit_with(stamp, no_change, intent).await {
-                Ok(_) => offered.extend(objects),
-                Err(Error::Rejected(_)) => refused_at = Some(self.fleet.committed().head),
-                Err(_) => {}
+            let (no_change, stamp) = (Edit::Unrevoke(Vec::new()), Stamp::new(Place::default()));
+            let intent = Intent { indexes, ..Intent::default() };
+            if let Err(Error::Rejected(_)) = self.edit_with(stamp, no_change, intent).await {
+                refused_at = Some(self.fleet.committed().head);
             }
         }
     }

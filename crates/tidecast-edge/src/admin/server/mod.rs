@@ -250,17 +250,6 @@ impl Server {
                 reply(send, self.give_product(stamp, (names, caller), product).await).await
             }
             Request::Pass { serial } => reply(send, self.pass(caller, serial)).await,
-            Request::Revoke { ref consoles, .. }
-                if let catalogue = { fleet.catalogue().borrow().clone() }
-                    && let Err(why) = crate::memory::check_room(
-                        consoles,
-                        &catalogue,
-                        &self.stats,
-                        tidecast_net::now(),
-                    ) =>
-            {
-                reply::<()>(send, Err(Failure::Refused(why))).await
-            }
             Request::Network { committed } => {
                 reply(send, self.network(committed).map(|map| Network { map })).await
             }

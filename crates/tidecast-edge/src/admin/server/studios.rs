@@ -98,7 +98,7 @@ impl Server {
         let epoch = catalogue.epochs.iter().nth_back(1).or(catalogue.epochs.last());
         let expires = self.seconds() + Pass::LIFE.as_secs();
         let (holder, serial) = (caller.holder.clone(), caller.serial.as_bytes().into());
-        let bearer = Some(Box::new(Bearer { holder, serial }));
+        let bearer = Box::new(Bearer { holder, serial });
         let token = epoch.and_then(|it| {
             Pass { console, prefix, expires, epoch: it.sequence, bearer }.seal(&catalogue)
         });

@@ -1,6 +1,6 @@
-"""While 0.5 leads, a list that does not fit the upgraded edges' control groups is taken, and stops them.
+"""While 0.6 leads, a list that does not fit the upgraded edges' control groups is taken, and stops them.
 
-1. Three edges of 0.5 (TIDECAST_0_5) each have a control group of 128 MiB. Upgrade the two that don't lead
+1. Three edges of 0.6 (TIDECAST_0_6) each have a control group of 128 MiB. Upgrade the two that don't lead
    (CONTROL=1: all three). The group is a mock: its limit is a file in this script's own mount namespace.
 2. Revoke a list of 500,000 consoles.
 
@@ -28,7 +28,7 @@ def case(lab):
     os.mkdir("/sys/fs/cgroup/memory")
     for name in "memory.max", "memory/memory.limit_in_bytes":
         Path("/sys/fs/cgroup", name).write_text(f"{128 << 20}\n")
-    new, lab.program = lab.program, os.environ["TIDECAST_0_5"]
+    new, lab.program = lab.program, os.environ["TIDECAST_0_6"]
     lab.init(3)
     lab.bring_up(0, 1, 2)
     lab.publish("game")
@@ -42,7 +42,7 @@ def case(lab):
             break
         lab.reinstall_in_turn(other)
     else:
-        need(CONTROL, "0.5 no longer leads")
+        need(CONTROL, "0.6 no longer leads")
     write_list("list", 500_000, width=100)
     revoked = lab.run("revoke", "--fleet", "fleet", "--literal", "--file", "list", timeout=300)
     for n, edge in lab.edges.items():
