@@ -11,6 +11,7 @@ from harness import PROGRAM, noise, verdict
 from harness.commands import last_line
 from harness.lab import Lab
 
+os.environ["TIDECAST_PRODUCT"] = "game"
 lab = Lab()
 lab.program = os.environ["TIDECAST_0_5"]
 lab.init(1)

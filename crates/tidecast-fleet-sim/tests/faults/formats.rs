@@ -1,6 +1,8 @@
 //! Fleets whose edges run different builds.
 
 use tidecast_fleet::{Format, Genesis, Members, OldFormat};
+use tidecast_wire::catalogue::Title;
+use tidecast_wire::studio::Studio;
 use tidecast_wire::time::Time;
 
 use crate::support::*;
@@ -157,4 +159,51 @@ fn images_from_before_an_upgrade_stop_at_the_entry_that_they_cannot_read() {
     (0..3).for_each(|index| fleet.restore(index, &images[index], false));
     fleet.run_for(s(3.0));
     fleet.holds_for(30.0, |fleet| (0..3).all(|index| !fleet.serves(index)));
+}
+
+/// A publish with a field that version 0.6 does not know.
+fn studios_publish() -> Edit {
+    let Edit::Publish(name, title) = publish("acme-game") else { unreachable!() };
+    Edit::Publish(name, Title { studio: Some(Studio::without_id("acme").into()), ..title })
+}
+
+fn lists_it(fleet: &Cluster, index: usize) -> bool {
+    let titles = &fleet.node(index).chain().state().catalogue.titles;
+    titles.values().any(|title| title.studio.is_some())
+}
+
+#[test]
+fn an_edit_that_needs_the_new_format_never_reaches_an_old_leader() {
+    let mut fleet = old_fleet(3);
+    let [leader, first, second] = fleet.roles();
+    upgrade(&mut fleet, [first, second]);
+    fleet.run_for(s(30.0));
+    let head = fleet.node(leader).chain().head();
+    let refusal = fleet.edit(first, studios_publish()).unwrap_err().to_string();
+    assert!(refusal.contains(&format!("Upgrade and start edge {leader},")), "{refusal}");
+    fleet.holds_for(5.0, |fleet| fleet.node(leader).chain().head() == head);
+    upgrade(&mut fleet, [leader]);
+    fleet.confirm(studios_publish());
+    assert!(lists_it(&fleet, leader));
+}
+
+#[test]
+fn a_lost_edit_of_the_new_format_returns_once_a_restored_fleet_has_risen_again() {
+    let mut fleet = old_fleet(3);
+    let disks = [1, 2].map(|index| fleet.machines[index].disk.clone());
+    let archive = fleet.store.contents().objects.clone();
+    upgrade(&mut fleet, 0..3);
+    rises(&mut fleet);
+    fleet.confirm(studios_publish());
+    fleet.confirm(revoke("thief"));
+    fleet.stop_all();
+    fleet.store.contents().objects = archive;
+    fleet.machines[2].reads = Format::V0_6;
+    (1..).zip(disks).for_each(|(index, disk)| fleet.restart_with(index, disk));
+    fleet.settle();
+    fleet.start(0);
+    fleet.run_for(s(15.0));
+    assert!(is_in(&fleet, Format::V0_6) && fleet.is_revoked(2, "thief") && !lists_it(&fleet, 0));
+    upgrade(&mut fleet, [2]);
+    assert!(fleet.run_until(s(10.0), |fleet| lists_it(fleet, 2)));
 }
