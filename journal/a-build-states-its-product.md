@@ -41,10 +41,11 @@ The console names a part of its build. A part's name has 64 bits of its hash, so
 
 ### The default for someone who only upgrades
 
-The plain rule would refuse every older folder until its launcher states a product. Two more statements were already in the history, so they count too.
+The plain rule would refuse every older folder until its launcher states a product. But the history has one more statement: a branch that has named the installed build vouches for it. The first version looked only at the builds that the branch still has. That would strand just the players of a build that was rolled back, so the fleet remembers those too.
 
-- A branch that has named the installed build vouches for it. The first version looked only at the builds that the branch still has. That would strand just the players of a build that was rolled back, so the fleet remembers those too.
-- A move of a branch to a build with a product gives that product to the branch's older builds. To refuse the move until `set-product` is run would be stricter, but would stop every studio's first release. The move the other way, to a build with no product that the branch never named, is refused.
+A branch of older builds may move to any product, and stays within it from then on. To refuse that move until `set-product` is run would stop every studio's first release.
+
+A provider may still run 0.6 when a launcher is upgraded ([bug 1422](bugs/bug-1422-new-console-at-an-old-fleet.md)). There the folder's own note of its branch counts, if that fleet has the very build.
 
 ### The record
 
@@ -58,7 +59,8 @@ The work folder used to go after each update, and now it stays. One that root ma
 
 - I first removed the label, an extended attribute, to leave one record. Then one bad sector in the record stopped a rollback, because an older index can't list a later build. The label is back, but it outlives the files, so it only names a build whose every byte is then checked.
 - A folder with no record was first adopted if it was more like a version than like anything else. Two games of one engine pass that test. It must now have every byte.
-- A folder first trusted any product in its record. But one slip, such as moving the wrong branch, would then be written into every player's folder, and outlast its correction. Only a product from the build's own index is final, and for any other the console asks the fleet again.
+- A move of a branch first gave its product to all of the branch's older builds, to spare studios a command. That was a guess again ([bug 1421](bugs/bug-1421-a-move-gave-another-game-the-product.md)).
+- A folder first trusted any product in its record. But one slip, such as a mistyped `set-product`, would then be written into every player's folder, and outlast its correction. Only a product from the build's own index is final, and for any other the console asks the fleet again.
 - An update ended by removing the work folder if it was empty. With the record there, that try failed for a user who may only read the game.
 - Patches and `earlier` in old indexes look like statements, and are not: 0.6 chose them by name. A new index drops the inherited patches that lead outside its product.
 

@@ -590,3 +590,6 @@ Each entry says how a bug showed, what caused it, what was tried and what the fi
 | [1481](bug-1481-dead-repeaters-went-unseen.md) | A dead repeater appeared nowhere, and the fleet stayed ready |
 | [1482](bug-1482-plan-overstated-multicast.md) | `plan` charged each sweep as a whole line |
 | [1483](bug-1483-a-repeater-answered-the-internets-side.md) | A repeater's default could answer the Internet's side |
+| [1421](bug-1421-a-move-gave-another-game-the-product.md) | A branch's move gave another game its product |
+| [1422](bug-1422-new-console-at-an-old-fleet.md) | A new console could not follow a branch at a fleet of 0.6 |
+| [1423](bug-1423-stated-product-was-ignored.md) | A label's or a base's product was ignored |

@@ -112,7 +112,11 @@ impl Source for Shelf<'_> {
         unreachable!("the folder has no preload")
     }
 
-    fn is_version_of(&mut self, _: &Part) -> Answer<Option<bool>> {
+    fn is_version_of(
+        &mut self,
+        _: &Part,
+        _: Option<&tidecast_wire::ids::Name>,
+    ) -> Answer<Option<bool>> {
         Ok(None)
     }
 

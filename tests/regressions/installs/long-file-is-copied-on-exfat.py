@@ -23,8 +23,10 @@ def leave_free(room):
 
 def check(name, tree):
     code, words = get(name, GAME)
-    if code != 0 or differences(GAME, tree) or sorted(os.listdir(GAME)) != sorted(tree):
+    if code != 0 or differences(GAME, tree) or sorted(os.listdir(GAME)) != sorted([*tree, ".tidecast"]):
         bug(f"{name} gave {code}, and left {os.listdir(GAME)}: {words}")
+    if (left := os.listdir(f"{GAME}/.tidecast")) != ["installed"]:
+        bug(f"{name} left {left} in its work folder")
 
 
 def body():

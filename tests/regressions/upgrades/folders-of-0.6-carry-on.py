@@ -48,7 +48,7 @@ def body():
     first = publish("kestrel-1.0")
     publish("hawk-1.0")
     up.admin("branch set live kestrel-1.0")
-    for folder in "behind", "asleep":
+    for folder in "behind", "asleep", "early":
         install("live", folder, "live")
     install("kestrel-1.0", "by-name")
     install("kestrel-1.0", "vouched")
@@ -70,6 +70,12 @@ def body():
     up.admin("branch back live")
     up.admin("withdraw kestrel-bad")
 
+    # This console is upgraded before the edges are.
+    expect("live", "early", "kestrel-1.1", console=Commands())
+    expect("live", "other", "hawk-1.0", refusal="--replace", console=Commands())
+    for name in "hawk-1.0", "kestrel-1.0":
+        up.admin(f"branch set qa {name}")
+
     up.stop()
     up.program = PROGRAM
     up.start()
@@ -83,11 +89,14 @@ def body():
     publish("kestrel-2.0", "--product kestrel --hold")
     expect("kestrel-1.1", "vouched", "kestrel-1.1", "--product kestrel")
     up.admin("branch set live kestrel-2.0")
+    # A branch that has named both games says nothing of what the other branches name.
+    up.admin("branch set qa kestrel-2.0")
     up.admin("withdraw kestrel-1.0")
     for folder in "behind", "asleep":
         expect("live", folder, "kestrel-2.0")
-    expect("kestrel-2.0", "by-name", "kestrel-2.0")
+    install("live", "fresh", "live")
     expect("live", "other", "hawk-1.0", refusal="--product kestrel")
+    up.admin("branch remove qa")
     need(until(lambda: not up.run("set-product --fleet fleet hawk hawk-1.0").code, 20), "no product was given")
     expect("live", "other", "hawk-1.0", "--product kestrel", refusal="no version of this build")
     if [it["build"] for it in publish("hawk-2.0", "--product hawk")["patches"]] != ["hawk-1.0"]:
@@ -95,13 +104,14 @@ def body():
     expect("hawk-2.0", "other", "hawk-2.0")
     expect("hawk-1.0", "other", "hawk-1.0")
 
-    install("live", "fresh", "live")
     Path("stays.token").write_text(up.token("stays"))
     expect("live", "stays", "kestrel-2.0", console=OLD)
     up.admin("branch back live")
     for folder in "fresh", "asleep", "stays":
         expect("live", folder, "kestrel-1.1")
 
+    up.admin("set-product kestrel live")
+    expect("kestrel-2.0", "by-name", "kestrel-2.0")
     again = publish("kestrel-1.0", "--product kestrel")
     if again["title"]["object"] != first["title"]["object"]:
         wrong.append("the old build came out differently")

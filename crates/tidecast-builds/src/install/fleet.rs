@@ -65,7 +65,7 @@ struct Transfer<S> {
     follows_branch: bool,
     /// Since when the fleet has said that it has no such title.
     unknown_since: Option<Instant>,
-    lineage: Lineage,
+    lineage: Option<Lineage>,
 }
 
 /// What a transfer's thread does with its download.
@@ -97,9 +97,24 @@ impl Fleet<'_> {
             match self.collect(&mut transfer) {
                 Err(error) if has_moved(&error) => {}
                 title => {
-                    return Ok((Index::decode(&title?.bytes[0])?, transfer.lineage.product.take()));
+                    return Ok((
+                        Index::decode(&title?.bytes[0])?,
+                        transfer.lineage.take().and_then(|it| it.product),
+                    ));
                 }
             }
+        }
+    }
+
+    /// Whether the fleet has or had a title, as far as this console may know.
+    fn has_title(&mut self, part: &Part) -> Result<bool> {
+        let download = self.download(part.name(), false);
+        let mut transfer = self.spawn(download, Need::Foreign, Download::look_up)?;
+        match self.collect(&mut transfer) {
+            Err(Error::Download(console::Error::Refused(why))) if is_withheld(why) => {
+                Ok(why == Refusal::Withdrawn)
+            }
+            layout => Ok(layout?.object() == part.object),
         }
     }
 
@@ -154,7 +169,7 @@ impl Fleet<'_> {
             need,
             follows_branch,
             unknown_since: None,
-            lineage: Lineage::default(),
+            lineage: None,
         })
     }
 
@@ -215,12 +230,22 @@ impl Source for Fleet<'_> {
         Ok(self.index_of(name, Need::Foreign)?.0)
     }
 
-    fn is_version_of(&mut self, installed: &Part) -> Result<Option<bool>> {
+    fn is_version_of(&mut self, installed: &Part, branch: Option<&Name>) -> Result<Option<bool>> {
         let download = self.download(self.options.name.clone(), false);
         let download = download.having_installed(installed.name());
         let mut transfer = self.spawn(download, Need::Essential, Download::look_up)?;
         self.collect(&mut transfer)?;
-        Ok(transfer.lineage.replaces_installed)
+        let lineage = transfer.lineage.take();
+        drop(transfer);
+        match lineage {
+            Some(lineage) => Ok(lineage.replaces_installed),
+            // An edge of 0.6 gives no answer. The folder's word that it follows this branch then counts, but only
+            // at a fleet that has its very build, since any fleet may have a branch of that name.
+            None if branch.is_some_and(|it| it.as_str() == self.options.name.whole()) => {
+                Ok(self.has_title(installed)?.then_some(true))
+            }
+            None => Ok(None),
+        }
     }
 
     fn report(&mut self, stage: Stage, done: u64, total: u64) -> Result<()> {
@@ -273,7 +298,7 @@ impl<S> Transfer<S> {
                     return Err(console::Error::Refused(Refusal::Replaced).into());
                 }
                 Ok(Event::Release { .. }) if self.need == Need::Foreign || self.follows_branch => {}
-                Ok(Event::Lineage(lineage)) => self.lineage = lineage,
+                Ok(Event::Lineage(lineage)) => self.lineage = Some(lineage),
                 Ok(event) => tell(event),
                 Err(RecvTimeoutError::Timeout) => break,
                 Err(RecvTimeoutError::Disconnected) => {

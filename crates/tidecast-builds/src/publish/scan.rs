@@ -3,6 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use rayon::prelude::*;
+use tidecast_wire::product::Product;
 
 use super::tally::{Report, Tally, Task};
 use crate::disk::{Disk, Folder, Stat};
@@ -11,7 +12,7 @@ use crate::manifest::{
     BuildId, Draft, Kind, Manifest, PIECE, WORK, check_windows_holds, hash_piece, join,
     stays_inside,
 };
-use crate::update::JOURNAL;
+use crate::update::{JOURNAL, Record};
 
 /// A folder on the publisher's disk, with the hashes of all its files.
 pub struct Build {
@@ -129,6 +130,11 @@ impl Build {
     /// Its identity.
     pub fn id(&self) -> BuildId {
         self.id
+    }
+
+    /// The product that its folder's record states, if it is an installed one.
+    pub fn installed_as(&self) -> Result<Option<Product>> {
+        Ok(Record::decode(&self.folder.reader().record()?).and_then(|record| record.product()))
     }
 
     /// The bytes in its files.

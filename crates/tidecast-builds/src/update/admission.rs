@@ -52,18 +52,31 @@ impl Update<'_> {
             if is_there {
                 return self.admit_beside(&recorded, relation);
             }
-            // The record outlives a game whose files were deleted, but they may only have been changed.
-            if relation == Relation::AnotherGame && !self.request.replace {
-                return self.admit_unrecorded().map_err(|error| match error {
-                    Error::UnknownGame { .. } => self.refusal(&recorded, relation),
-                    error => error,
-                });
+            if relation == Relation::AnotherGame {
+                return self.admit_despite(&recorded);
             }
+        }
+        if let Some(labelled) = self.labelled.clone()
+            && self.relation(&labelled)? == Relation::AnotherGame
+        {
+            return self.admit_despite(&labelled);
         }
         if self.request.vouches_for_folder || self.request.replace {
             return self.start_from_likeliest();
         }
         self.admit_unrecorded()
+    }
+
+    /// A record or a label outlives a game whose files were deleted. But that game may still be there, changed or
+    /// beyond this console's token, so the application's word does not count.
+    fn admit_despite(&mut self, other: &Statement) -> Result<()> {
+        if self.request.replace {
+            return self.start_from_likeliest();
+        }
+        self.admit_unrecorded().map_err(|error| match error {
+            Error::UnknownGame { .. } => Error::AnotherGame(other.describe()),
+            error => error,
+        })
     }
 
     /// With nobody's word, only the folder's bytes can show that nothing is harmed.
@@ -131,7 +144,10 @@ impl Update<'_> {
         }
         match held.part.clone().or_else(|| self.part_that_gives(held)) {
             Some(part) if part == self.index.full => return Ok(Relation::Version),
-            Some(part) if let Some(is_version) = self.site.source.is_version_of(&part)? => {
+            Some(part)
+                if let Some(is_version) =
+                    self.site.source.is_version_of(&part, held.identity.branch.as_ref())? =>
+            {
                 return Ok(by(is_version));
             }
             _ if let Some(relation) = by_products => return Ok(relation),

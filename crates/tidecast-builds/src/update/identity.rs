@@ -10,11 +10,14 @@ use crate::manifest::BuildId;
 /// An extended attribute must fit in one block, which may have only 1 KiB.
 const KIN_IN_A_LABEL: usize = 8;
 
-/// What a build is called and what it is a version of. Version 0.6 wrote fields 1 and 3 too.
+/// What a build is called and what it is a version of. Version 0.6 wrote a field 3 too.
 #[derive(Clone, Default, Encode, Decode)]
 pub struct Identity {
     #[n(0)]
     pub build: Option<Name>,
+    /// The branch that the folder was last asked for by.
+    #[n(1)]
+    pub branch: Option<Name>,
     /// Its index's [kin](Index::kin), and the versions that the folder has held.
     #[n(2)]
     pub kin: Vec<BuildId>,
@@ -35,6 +38,7 @@ impl Identity {
 
     /// Keeps what was known of a version that the folder held, so that the player can go back to it.
     pub fn inherit(&mut self, held: BuildId, earlier: &Self) {
+        self.branch = self.branch.take().or(earlier.branch.clone());
         self.product = self.product.take().or(earlier.product.clone());
         for build in [held].into_iter().chain(earlier.kin.iter().copied()) {
             if !self.kin.contains(&build) && self.kin.len() < 2 * Index::MAX_KIN {

@@ -131,6 +131,7 @@ impl<'a> Update<'a> {
         let work = Work::of(index.build);
         let identity = Identity {
             build: Some(index.full.owner.clone()),
+            branch: request.branch.clone(),
             kin: index.kin.clone().unwrap_or_default(),
             product: index.product.clone().or(request.product.clone()),
             is_product_final: index.product.is_some(),

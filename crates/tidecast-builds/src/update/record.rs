@@ -2,6 +2,7 @@
 //! while the folder is between two builds.
 
 use minicbor::{Decode, Encode};
+use tidecast_wire::product::Product;
 use zstd::zstd_safe::{MAGIC_SKIPPABLE_START, find_frame_compressed_size};
 
 use super::identity::Identity;
@@ -60,6 +61,11 @@ impl Record {
 
     pub(super) fn identity(&self) -> Identity {
         minicbor::decode(&self.extra).unwrap_or_default()
+    }
+
+    /// The installed build's.
+    pub fn product(&self) -> Option<Product> {
+        self.identity().product
     }
 
     /// For each of the manifest's files, its stamp if it was proven. A record from before 0.7 has none.

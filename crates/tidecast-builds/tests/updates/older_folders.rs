@@ -78,6 +78,10 @@ fn the_fleets_word_that_they_are_two_products_outweighs_all_others() {
     studio.versions.insert("kestrel-1.0", false);
     vouch(&mut player, "game");
     assert!(matches!(refusal(&mut player, &studio, 1), Error::AnotherGame(_)));
+    // It has moved, so only its label tells. The engine alone would pass for the game.
+    studio.indexes[1].earlier.clear();
+    player.disk.traces.record.clear();
+    assert!(matches!(refusal(&mut player, &studio, 1), Error::AnotherGame(_)));
 }
 
 #[test]

@@ -290,7 +290,7 @@ impl<D: Disk> Source for Line<'_, '_, D> {
         Ok(self.studio.indexes[answer.map_err(tidecast_console::Error::Refused)?].clone())
     }
 
-    fn is_version_of(&mut self, installed: &Part) -> Result<Option<bool>, Error> {
+    fn is_version_of(&mut self, installed: &Part, _: Option<&Name>) -> Result<Option<bool>, Error> {
         Ok(self.studio.versions.get(installed.owner.as_str()).copied())
     }
 

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use tidecast_wire::catalogue::{Branch, Catalogue};
+use tidecast_wire::catalogue::Catalogue;
 use tidecast_wire::ids::Name;
 use tidecast_wire::product::Product;
 
@@ -28,24 +28,22 @@ impl State {
         match edit {
             // One that is listed already must be able to come back.
             Edit::Publish(name, _) if !catalogue.titles.contains_key(name) => {
-                return check_parts(catalogue, name, intent);
+                check_parts(catalogue, name, intent)
             }
             Edit::SetBranch { name, branch: Some(new), now, .. } => {
                 let old = catalogue.branches.get(name).cloned().unwrap_or_default();
                 // Nothing may stand in the way of a rollback.
-                let Some(to) = new.last_move().filter(|to| !old.has(&to.build, *now)) else {
-                    return Ok(());
-                };
-                check_move(catalogue, (name, &old), &to.build, *now)?;
+                let onward = new.last_move().filter(|to| !old.has(&to.build, *now));
+                onward.map_or(Ok(()), |to| check_move(catalogue, name, &to.build, *now))
             }
             Edit::GiveProduct(builds, product) => {
                 builds.iter().try_for_each(|build| check_gift(catalogue, build, product))?;
+                let mut after = self.clone();
+                after.make(edit);
+                check_branches_of_changed_builds(catalogue, &after.catalogue)
             }
-            _ => return Ok(()),
+            _ => Ok(()),
         }
-        let mut after = self.clone();
-        after.make(edit);
-        check_branches_of_changed_builds(catalogue, &after.catalogue)
     }
 }
 
@@ -64,13 +62,8 @@ fn check_parts(catalogue: &Catalogue, name: &Name, intent: &Intent) -> Result<()
     Ok(())
 }
 
-fn check_move(
-    catalogue: &Catalogue,
-    (name, old): (&Name, &Branch),
-    build: &Name,
-    now: u64,
-) -> Result<(), Rejection> {
-    let Some(product) = old.builds(now).rev().find_map(|it| catalogue.product_of(it)) else {
+fn check_move(catalogue: &Catalogue, name: &Name, build: &Name, now: u64) -> Result<(), Rejection> {
+    let Some(product) = catalogue.product_of_branch(name, now) else {
         return Ok(());
     };
     match catalogue.product_of(build) {
@@ -114,7 +107,8 @@ fn check_branches_of_changed_builds(
         let (first, product) = products.next().expect("one has been given a product");
         if let Some((build, other)) = products.find(|(_, other)| *other != product) {
             return Err(Rejection::InWords(format!(
-                "the branch {branch} would have {first} of the product {product}, and {build} of {other}"
+                "the branch {branch} would have {first} of the product {product}, and {build} of {other}. \
+                 If those are two games, remove that branch first, and set it again"
             )));
         }
     }

@@ -1,7 +1,7 @@
 //! Which product each build is.
 //!
-//! A build's index states it. An index from before products can never change, so its build is *given* one here:
-//! by a command, or by its branch's move to a build that has one.
+//! A build's index states it. An index from before products can never change, so a command may *give* its build
+//! one. Until then, only a branch that has named it links it to other builds.
 
 use immutable_chunkmap::map::MapS;
 use immutable_chunkmap::set::SetS;
@@ -16,8 +16,8 @@ pub struct Products {
     /// By the hash of the index.
     stated: MapS<ObjectId, Product>,
     given: MapS<Name, Product>,
-    /// The builds that state none and that each branch has named, even if it was rolled back from them since.
-    /// Players may have any of them.
+    /// The builds that each branch has named while it had one that states none, even if it was rolled back from them
+    /// since. Players may have any of them.
     named: MapS<Name, SetS<Name>>,
 }
 
@@ -47,13 +47,16 @@ impl Catalogue {
     /// Remembers the builds that a branch has now, before a change can drop any.
     pub fn remember_builds(&mut self, branch: &Name, now: u64) {
         let builds = self.branches.get(branch).into_iter().flat_map(|it| it.builds(now));
-        let builds = Vec::from_iter(builds.filter(|it| self.stated_product(it).is_none()).cloned());
+        let builds = Vec::from_iter(builds.cloned());
+        if builds.iter().all(|build| self.stated_product(build).is_some()) {
+            return;
+        }
         for build in builds {
             self.products.named.get_or_default_cow(branch.clone()).insert_cow(build);
         }
     }
 
-    /// Replaces or removes a branch. Its builds that have no product get that of the one that it moves to.
+    /// Replaces or removes a branch.
     pub fn set_branch(&mut self, name: &Name, branch: Option<Branch>, now: u64) {
         let Some(branch) = branch else {
             self.products.named.remove_cow(name);
@@ -61,15 +64,14 @@ impl Catalogue {
             return;
         };
         self.remember_builds(name, now);
-        if let Some(product) = branch.last_move().and_then(|to| self.product_of(&to.build).cloned())
-        {
-            for build in branch.builds(now) {
-                if self.product_of(build).is_none() {
-                    self.products.give(build.clone(), product.clone());
-                }
-            }
-        }
         self.branches.insert(name.clone(), branch);
+    }
+
+    /// That of the last of its builds that has one, or else of one that it was rolled back from.
+    pub fn product_of_branch(&self, branch: &Name, now: u64) -> Option<&Product> {
+        let builds = self.branches.get(branch)?.builds(now).rev();
+        let left = self.products.named.get(branch).into_iter().flatten();
+        builds.chain(left).find_map(|build| self.product_of(build))
     }
 
     /// The builds that a branch has, and its coming one.
@@ -88,6 +90,7 @@ impl Catalogue {
         now: u64,
     ) -> Option<Lineage> {
         let build = whole_if_preview(title);
+        let is_asked = installed.is_some();
         let installed = installed.filter(|part| self.titles.contains_key(*part));
         let is_version = |old: Name| match (self.product_of(&old), self.product_of(&build)) {
             (Some(old), Some(new)) => Some(old == new),
@@ -97,7 +100,8 @@ impl Catalogue {
             product: self.products.given.get(&build).cloned(),
             replaces_installed: installed.and_then(Name::owner).and_then(is_version),
         };
-        (lineage != Lineage::default()).then_some(lineage)
+        // An answer that says nothing still tells this edge from one of 0.6.
+        (is_asked || lineage.product.is_some()).then_some(lineage)
     }
 
     fn has_named(&self, branch: &Name, build: &Name, now: u64) -> bool {

@@ -225,7 +225,17 @@ impl<'a> Shelf<'a> {
             return self.known(title).map(Base::on_fleet);
         }
         let old = choices.scan(from.as_ref(), report)?;
-        let known = earlier.iter().find(|known| known.index.build == old.id()).cloned();
+        // Two products may have the same bytes.
+        let same = Vec::from_iter(earlier.iter().filter(|known| known.index.build == old.id()));
+        let known = same.iter().find(|it| self.may_be_version(new, &it.name)).map(|&it| it.clone());
+        let listed_as = same.first().and_then(|it| self.product_of(&it.name)).cloned();
+        if let Some(other) = old.installed_as()?.or(listed_as).filter(|_| known.is_none()) {
+            ensure!(
+                other == self.product,
+                "it is of the product {other}, and not of {}",
+                self.product
+            );
+        }
         Ok(Base { known, local: Some((from.into(), old)) })
     }
 
@@ -256,13 +266,12 @@ impl<'a> Shelf<'a> {
         Ok(build)
     }
 
-    /// The builds that `name` may follow, the newest first. A folder that is named may be one with no product.
+    /// The builds that `name` may follow, the newest first. A folder that is named may be any.
     fn series_before(&self, name: &Name, choices: &FolderOptions) -> Result<Vec<Known>> {
         let names_folder = choices.from.iter().any(|from| Path::new(from).is_dir());
         let may_follow = |other: &Name| match self.number(name) {
             Some(own) => self.number(other) < Some(own) && stem_of_0_5(other) == stem_of_0_5(name),
-            None if names_folder => self.may_be_version(name, other),
-            None => other != name && self.is_of_product(other),
+            None => other != name && (names_folder || self.is_of_product(other)),
         };
         let alike = self.builds().filter(|title| may_follow(&title.name));
         let mut series = alike.map(|title| self.known(title)).collect::<Result<Vec<_>>>()?;

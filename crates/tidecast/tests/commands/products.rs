@@ -46,6 +46,11 @@ fn patches_and_branches_stay_within_a_product_whatever_the_builds_are_called() {
     work.refuse("get --fleet fleet live -o game --product win32", "product is win64, and win32");
     assert!(!work.path("game").exists());
     work.run("get --fleet fleet live -o game --product win64");
+    for folder in ["game", "small"] {
+        let across =
+            format!("publish --fleet fleet small --name odd --product win32 --from {folder}");
+        work.refuse(&across, "it is of the product win64");
+    }
     let copy =
         work.run("publish --fleet fleet game --name copy --from game --product win64 --json");
     assert_eq!(serde_json::from_str::<Value>(&copy).unwrap()["build"], next["build"]);

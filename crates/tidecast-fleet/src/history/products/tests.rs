@@ -47,32 +47,32 @@ fn assert_refused(outcome: Result<(), Rejection>, cause: &str) {
 }
 
 #[test]
-fn a_branch_gives_its_older_builds_the_first_product_that_it_moves_to_and_stays_within_it() {
+fn a_branch_stays_within_the_first_product_that_it_moves_to_and_gives_it_to_no_build() {
     let mut fleet = Fleet::new();
     fleet.publish("stray", &[1], None);
     fleet.publish_as("new", "kestrel", &[]).unwrap();
     fleet.publish_as("other", "hawk", &[]).unwrap();
     fleet.set("live", "new", 0);
-    assert_eq!([fleet.product("old"), fleet.product("stray")], [Some("kestrel".into()), None]);
+    assert_eq!((fleet.product("old"), fleet.replaces(part("old", 1))), (None, Some(true)));
     for at in [0, SOON] {
         assert_refused(fleet.try_set("live", "other", at), "other is of hawk");
         assert_refused(fleet.try_set("live", "stray", at), "set-product");
     }
     fleet.set("live", "old", 0);
+    assert_eq!(fleet.replaces(part("new", 1)), Some(true));
     assert_refused(fleet.try_set("live", "other", 0), "other is of hawk");
     fleet.give(&["stray"], "kestrel").unwrap();
     fleet.set("live", "stray", 0);
 }
 
 #[test]
-fn no_gift_or_move_splits_a_branch_that_shares_a_build() {
+fn no_gift_splits_a_branch_that_shares_a_build() {
     let mut fleet = Fleet::new();
     fleet.publish("trial", &[1], None);
     ["old", "trial"].into_iter().for_each(|build| fleet.set("beta", build, 0));
     fleet.give(&["trial"], "hawk").unwrap();
     fleet.publish_as("new", "kestrel", &[]).unwrap();
     assert_refused(fleet.give(&["old"], "kestrel"), "the branch beta would have");
-    assert_refused(fleet.try_set("live", "new", 0), "the branch beta would have");
     fleet.give(&["old", "trial"], "kestrel").unwrap();
     fleet.set("live", "new", 0);
 }
