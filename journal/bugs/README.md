@@ -593,3 +593,4 @@ Each entry says how a bug showed, what caused it, what was tried and what the fi
 | [1421](bug-1421-a-move-gave-another-game-the-product.md) | A branch's move gave another game its product |
 | [1422](bug-1422-new-console-at-an-old-fleet.md) | A new console could not follow a branch at a fleet of 0.6 |
 | [1423](bug-1423-stated-product-was-ignored.md) | A label's or a base's product was ignored |
+| [1443](bug-1443-threads-started-during-a-download.md) | The C library started threads at any time of a download |

@@ -461,7 +461,8 @@ tidecast_status tidecast_download_want(const struct tidecast_download *download,
 tidecast_status tidecast_download_renew_token(const struct tidecast_download *download,
                                               const char *token);
 
-// Makes a download that has not started. It can be steered at once. On failure, `*download` is NULL.
+// Makes a download that has not started. It starts the threads that it will need, and can be steered at once.
+// On failure, `*download` is NULL.
 tidecast_status tidecast_download_new(const struct tidecast_client *client,
                                       const struct tidecast_options *options,
                                       struct tidecast_download **download);

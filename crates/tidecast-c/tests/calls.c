@@ -681,8 +681,8 @@ static void count_pieces(void *count, const char *path, const char *pieces) {
 }
 
 static void kept_pieces(void) {
-    CHECK(system("mkdir long && yes | head -c 70M >long/pack && tidecast publish --fleet fleet long --name long-1 && "
-                 "yes no | head -c 70M >long/pack && tidecast publish --fleet fleet long --name long-2") == 0);
+    CHECK(system("mkdir long && yes | head -c 70M >long/pack && tidecast publish --fleet fleet long --name long-1 --product long && "
+                 "yes no | head -c 70M >long/pack && tidecast publish --fleet fleet long --name long-2 --product long") == 0);
     tidecast_download *it = download_of("long-1");
     OK(tidecast_download_to_folder(it, "modded", NULL));
     tidecast_download_free(it);

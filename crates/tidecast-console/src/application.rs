@@ -6,7 +6,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, Sender, TryRecvError};
 use std::time::Instant;
-use std::{io, mem, panic, thread};
+use std::{io, mem};
 
 use tidecast_wire::code::{Decoded, HashList};
 use tidecast_wire::ids::BlockIndex;
@@ -94,21 +94,19 @@ impl<'a> Application<'a> {
         busy: &Busy,
         network: impl FnOnce(&mut dyn Jobs) -> T + Send,
     ) -> io::Result<T> {
-        thread::scope(|scope| {
-            let ((jobs, batches), (answers, done)) = (mpsc::channel(), mpsc::channel());
-            let empty_batches = jobs.clone();
-            self.wake = Arc::new(move || drop(empty_batches.send(Some(Vec::new()))));
-            let mut queue = Queue { batch: Vec::new(), jobs, done };
-            let named = crate::new_thread("network")?;
-            let network =
-                named.spawn_scoped(scope, move || network(&mut queue)).map_err(crate::no_thread)?;
-            let control = self.control;
-            let answer = move |done: Done| {
-                let can_wait = matches!(done, Done::Written(_) | Done::Kept { .. } | Done::Told);
-                if answers.send(done).is_ok() && !can_wait {
-                    control.wake();
-                }
-            };
+        let ((jobs, batches), (answers, done)) = (mpsc::channel(), mpsc::channel());
+        let empty_batches = jobs.clone();
+        self.wake = Arc::new(move || drop(empty_batches.send(Some(Vec::new()))));
+        let mut queue = Queue { batch: Vec::new(), jobs, done };
+        let control = self.control;
+        let answer = move |done: Done| {
+            let can_wait = matches!(done, Done::Written(_) | Done::Kept { .. } | Done::Told);
+            if answers.send(done).is_ok() && !can_wait {
+                control.wake();
+            }
+        };
+        // It owns its ends of the channels, so that a panic closes them and the network stops.
+        let do_jobs = move || {
             // The worker sends an empty batch for each result, so the two take turns.
             while let Ok(Some(batch)) =
                 batches.try_recv().or_else(|_| busy.resting(|| batches.recv()))
@@ -118,8 +116,9 @@ impl<'a> Application<'a> {
                 }
                 batch.into_iter().filter_map(|job| self.perform(job)).for_each(&answer);
             }
-            Ok(network.join().unwrap_or_else(|cause| panic::resume_unwind(cause)))
-        })
+        };
+        let both = tidecast_threads::beside("network", move || network(&mut queue), do_jobs);
+        Ok(both.map_err(crate::no_thread)?.0)
     }
 
     /// Ends any decode, and says why the application stopped taking jobs, if it did.

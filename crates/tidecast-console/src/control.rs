@@ -4,9 +4,10 @@ use std::ops::Range;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use tidecast_net::Waker;
+use tidecast_threads::halt;
 use tidecast_wire::ids::BlockIndex;
 
-use crate::{Progress, Tokens, halt};
+use crate::{Progress, Tokens};
 
 /// A handle on a [`crate::Download`]. Changes take effect within a tenth of a second.
 #[derive(Clone, Default)]

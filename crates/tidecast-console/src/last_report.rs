@@ -6,6 +6,7 @@ use std::sync::{Condvar, Mutex, PoisonError};
 
 use tidecast_net::{Socket, now};
 use tidecast_receiver::{Client, LAST_REPORT_PATIENCE};
+use tidecast_threads::{Stack, spawn};
 
 use crate::streams::Streams;
 
@@ -27,7 +28,7 @@ pub(crate) fn close(client: Client, socket: Socket, streams: Streams) {
     let mut ending = Ending { client, socket, streams, _open: Open };
     if ending.client.is_reporting() {
         // With no thread to be had, the report has still gone once.
-        drop(crate::new_thread("tidecast-report").and_then(|it| it.spawn(move || ending.report())));
+        drop(spawn("tidecast-report", Stack::Usual, move || ending.report()));
     }
 }
 

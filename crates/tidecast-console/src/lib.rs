@@ -13,8 +13,6 @@ mod driver;
 mod expiry;
 mod file_sink;
 #[doc(hidden)]
-pub mod halt;
-#[doc(hidden)]
 pub mod index_mark;
 mod intake;
 mod last_report;
@@ -54,6 +52,8 @@ pub use paused::{Paused, discard, paused};
 pub use room::Room;
 #[doc(hidden)]
 pub use room::is_disk_full;
+#[doc(hidden)]
+pub use scratch::ROW_WRITERS;
 pub use scratch::temporary::scratch_folder;
 pub use scratch::{EachBatch, Need, Scratch, ScratchFile, SymbolCounts, Threads};
 pub use sink::{BlockReader, Sink, SinkError, SpanWriter, open_old_version};
@@ -84,15 +84,6 @@ pub fn no_thread(cause: io::Error) -> io::Error {
         return cause;
     }
     io::Error::other(format!("can't start a thread, as under a limit on processes: {cause}"))
-}
-
-/// The way to start a thread. glibc ends the process if one finds no memory, and may have a stack for it even so.
-#[doc(hidden)]
-pub fn new_thread(name: &str) -> io::Result<std::thread::Builder> {
-    if halt::is_on() || !tidecast_wire::pages::has_room() {
-        return Err(io::Error::new(io::ErrorKind::OutOfMemory, "no memory is left for a thread"));
-    }
-    Ok(std::thread::Builder::new().name(name.into()))
 }
 
 /// The usual temporary folder may have no disk under it.

@@ -1,9 +1,9 @@
 //! Keeps the application told while its sink is busy, which can take minutes.
 
+use std::panic;
 use std::sync::Mutex;
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::{Duration, Instant};
-use std::{panic, thread};
 
 use crate::{Event, Sink, Wait};
 
@@ -49,16 +49,15 @@ pub fn telling_while<T: Send>(
 ) -> T {
     let elsewhere = sink.as_send().and_then(|sink| {
         let call = &mut call;
-        thread::scope(|scope| {
-            let ((tell, told), (answer, answered)) = (mpsc::channel(), mpsc::channel());
-            // It waits, so that a handler and the sink take turns as they would on one thread.
-            let mut pass_on = move |event| {
-                if tell.send(event).is_err() || answered.recv().is_err() {
-                    panic::resume_unwind(Box::new("the event handler has panicked"));
-                }
-            };
-            let work = move || call(sink, &mut pass_on);
-            let thread = crate::new_thread("sink").ok()?.spawn_scoped(scope, work).ok()?;
+        let ((tell, told), (answer, answered)) = (mpsc::channel(), mpsc::channel());
+        // It waits, so that a handler and the sink take turns as they would on one thread.
+        let mut pass_on = move |event| {
+            if tell.send(event).is_err() || answered.recv().is_err() {
+                panic::resume_unwind(Box::new("the event handler has panicked"));
+            }
+        };
+        let (events, is_held_up) = (&mut *events, &is_held_up);
+        let listen = move || {
             loop {
                 match told.recv_timeout(TELLING) {
                     Ok(event) => {
@@ -72,8 +71,8 @@ pub fn telling_while<T: Send>(
                     Err(RecvTimeoutError::Disconnected) => break,
                 }
             }
-            Some(thread.join().unwrap_or_else(|cause| panic::resume_unwind(cause)))
-        })
+        };
+        Some(tidecast_threads::beside("sink", move || call(sink, &mut pass_on), listen).ok()?.0)
     });
     elsewhere.unwrap_or_else(|| call(sink, events))
 }

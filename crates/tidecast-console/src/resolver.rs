@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use tidecast_net::{Network, Waker, has_route};
 use tidecast_profile::{ConsoleProfile, EdgeAddress};
+use tidecast_threads::{Stack, spawn};
 use tidecast_wire::time::Time;
 
 /// How long the first answer waits for the others. Without it, every console would dial the edge
@@ -135,8 +136,7 @@ impl Resolver {
                     waker.wake();
                 }
             };
-            name.is_being_looked_up =
-                crate::new_thread("tidecast-dns").and_then(|it| it.spawn(lookup)).is_ok();
+            name.is_being_looked_up = spawn("tidecast-dns", Stack::Usual, lookup).is_ok();
             self.lacks_thread = !name.is_being_looked_up;
         }
     }

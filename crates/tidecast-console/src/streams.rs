@@ -14,6 +14,7 @@ use rustix::net::{AddressFamily, SendFlags, SocketFlags, SocketType, sendmsg};
 use rustls::{ClientConfig, ClientConnection};
 use tidecast_net::Waker;
 use tidecast_receiver::{Client, StreamCommand, StreamId};
+use tidecast_threads::{Stack, spawn};
 
 /// How long a connection may take to open, or leave its bytes unacknowledged.
 const PATIENCE: Duration = Duration::from_secs(8);
@@ -102,7 +103,7 @@ impl Streams {
         let (own_waker, owners_waker) = (waker.clone(), self.waker.clone());
         let pump = Pump { sent: sent.1, own_waker, received: received.0, owners_waker };
         let failures = self.failures.0.clone();
-        crate::new_thread("tidecast-https")?.spawn(move || {
+        spawn("tidecast-https", Stack::Usual, move || {
             if let Err(error) = pump.run(to, tls) {
                 tracing::debug!(%to, %error, "an HTTPS connection has ended");
                 let _owner_has_gone = failures.send((to, error));

@@ -4,9 +4,10 @@
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::mpsc::{self, Receiver, Sender, SyncSender, TryRecvError};
 use std::sync::{Arc, Mutex, OnceLock};
-use std::thread::{self, JoinHandle};
+use std::thread;
 use std::{io, panic};
 
+use tidecast_threads::Stack;
 use tidecast_wire::code::{Coding, Decoded, Decoder, HashList, ProvenSpan};
 use tidecast_wire::ids::BlockIndex;
 use tidecast_wire::pages::Pages;
@@ -75,7 +76,7 @@ pub(crate) struct Worker {
     results: Option<Receiver<Yield>>,
     is_stopped: Arc<AtomicBool>,
     spare: Spare,
-    thread: Option<JoinHandle<()>>,
+    thread: Option<tidecast_threads::Task<()>>,
 }
 
 struct Shift {
@@ -106,7 +107,7 @@ impl Worker {
             buffers,
             cores: thread::available_parallelism().map_or(1, usize::from),
         };
-        let thread = crate::new_thread("decode")?.spawn(move || {
+        let thread = tidecast_threads::spawn("decode", Stack::Usual, move || {
             let wake = shift.wake.clone();
             // The channel has closed by the time of the wake, so a panic is noticed.
             let outcome = panic::catch_unwind(panic::AssertUnwindSafe(move || shift.run(&queue)));
@@ -156,7 +157,7 @@ impl Drop for Worker {
     fn drop(&mut self) {
         self.stop();
         self.results = None;
-        let _shows_in_poll = self.thread.take().map(JoinHandle::join);
+        let _shows_in_poll = self.thread.take().map(tidecast_threads::Task::join);
     }
 }
 
@@ -312,13 +313,7 @@ impl Shift {
     fn spread_over(&self, most_threads: usize, work: &(dyn Fn(&mut [u8]) + Sync)) {
         let mut buffers = lock(&self.buffers);
         let (own, others) = buffers.split_at_mut(BUFFER);
-        thread::scope(|scope| {
-            for buffer in others.chunks_mut(BUFFER).take(most_threads - 1) {
-                let _ = crate::new_thread("decode")
-                    .and_then(|it| it.spawn_scoped(scope, || work(buffer)));
-            }
-            work(own);
-        });
+        spread_beside(&mut others.chunks_mut(BUFFER).take(most_threads - 1), own, work);
     }
 
     fn deliver(&self, result: Yield) {
@@ -329,5 +324,19 @@ impl Shift {
 
     fn is_stopped(&self) -> bool {
         self.is_stopped.load(Ordering::Relaxed)
+    }
+}
+
+/// Runs `work` here with `own`, and on another thread with each of the `others` for which there is one.
+fn spread_beside(
+    others: &mut dyn Iterator<Item = &mut [u8]>,
+    own: &mut [u8],
+    work: &(dyn Fn(&mut [u8]) + Sync),
+) {
+    let both = others.next().map(|buffer| {
+        tidecast_threads::beside("decode", || work(buffer), || spread_beside(others, own, work))
+    });
+    if !matches!(both, Some(Ok(_))) {
+        work(own);
     }
 }

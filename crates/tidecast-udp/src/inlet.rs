@@ -10,8 +10,10 @@ use std::net::UdpSocket;
 use std::ops::{Deref, RangeInclusive};
 use std::os::fd::{AsFd, BorrowedFd};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
-use std::thread::{self, JoinHandle};
+use std::thread;
 use std::time::Duration;
+
+use tidecast_threads::{Stack, Task};
 
 use crate::bind::MAX_DATAGRAM;
 use crate::reader::{Envelope, Reader, Run, control_space, receive};
@@ -25,11 +27,13 @@ const BATCH: usize = 256 << 10;
 const PAUSE: RangeInclusive<Duration> = Duration::from_micros(50)..=Duration::from_millis(5);
 /// It aims for one part in this many of the kernel's buffer to gather. The kernel charges a packet about twice its size.
 const BUFFER_SHARE: usize = 8;
+/// The time slices of the thread.
+const PROMPT: Duration = Duration::from_micros(100);
 
 /// A socket, with a spool if it needs one.
 pub struct Inlet {
     socket: Arc<UdpSocket>,
-    spool: Option<(Arc<Spool>, JoinHandle<()>)>,
+    spool: Option<(Arc<Spool>, Task<()>)>,
 }
 
 struct Spool {
@@ -119,7 +123,7 @@ impl Drop for Inlet {
         let Some((spool, thread)) = self.spool.take() else { return };
         spool.state().is_ending = true;
         spool.ending.wake();
-        thread.thread().unpark();
+        thread.unpark();
         let _ = thread.join();
     }
 }
@@ -129,15 +133,17 @@ impl Spool {
         socket: Arc<UdpSocket>,
         granted: usize,
         bytes: usize,
-    ) -> io::Result<(Arc<Self>, JoinHandle<()>)> {
+    ) -> io::Result<(Arc<Self>, Task<()>)> {
         let (most_batches, state) = (bytes.div_ceil(BATCH), Mutex::default());
         let spool =
             Arc::new(Self { most_batches, state, filled: Waker::new()?, ending: Waker::new()? });
         let own = spool.clone();
-        // glibc ends the process if a new thread finds no memory, once its stack has taken 2 MiB.
-        memmap2::MmapMut::map_anon(8 << 20)?;
-        let thread = thread::Builder::new().name("spool".into()).spawn(move || {
-            if let Err(error) = own.run(&socket, granted / BUFFER_SHARE) {
+        let thread = tidecast_threads::spawn("spool", Stack::Usual, move || {
+            ask_for_slices(PROMPT);
+            let outcome = own.run(&socket, granted / BUFFER_SHARE);
+            // The thread may have other work next.
+            ask_for_slices(Duration::ZERO);
+            if let Err(error) = outcome {
                 own.state().failure = Some(error);
                 own.filled.wake();
             }
@@ -146,7 +152,6 @@ impl Spool {
     }
 
     fn run(&self, socket: &UdpSocket, aim: usize) -> io::Result<()> {
-        ask_for_prompt_wakes();
         let (mut control, mut pause) = (control_space(), *PAUSE.start());
         while !self.state().is_ending {
             match self.fill(socket, &mut control)? {
@@ -240,16 +245,16 @@ impl Batch {
 }
 
 /// From Linux 6.12, a thread that asks for short time slices goes first when it wakes. It gets no more
-/// time in all. Earlier kernels ignore this.
+/// time in all. Zero asks for the usual ones. Earlier kernels ignore this.
 #[allow(unsafe_code, reason = "no library wraps this call")]
-fn ask_for_prompt_wakes() {
+fn ask_for_slices(length: Duration) {
     let attributes = libc::sched_attr {
         size: size_of::<libc::sched_attr>() as u32,
         sched_policy: 0,
         sched_flags: libc::SCHED_FLAG_KEEP_POLICY as u64,
         sched_nice: rustix::process::getpriority_process(None).unwrap_or(0),
         sched_priority: 0,
-        sched_runtime: 100_000,
+        sched_runtime: length.as_nanos() as u64,
         sched_deadline: 0,
         sched_period: 0,
     };

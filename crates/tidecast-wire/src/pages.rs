@@ -51,11 +51,6 @@ impl Pages {
     }
 }
 
-/// Whether the system has memory left for a thread's stack of 2 MiB, and for others that start just then.
-pub fn has_room() -> bool {
-    MmapMut::map_anon(8 << 20).is_ok()
-}
-
 /// A part of some [`Pages`].
 pub struct Chunk {
     bytes: NonNull<[u8]>,

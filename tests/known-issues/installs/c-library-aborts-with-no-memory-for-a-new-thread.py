@@ -1,7 +1,7 @@
-"""The C library ends its application, if the last bytes of memory go just as one of its threads starts.
+"""The C library ends its application, if the last bytes of memory go just as a new handle starts its threads.
 
 The library looks for room just before, so the moment is short. A preloaded `calloc` hits it, and fails
-in each thread that has just been named "network".
+in each thread that has just been named "tidecast".
 Expected: the download finishes or gives an error. With CONTROL=1 nothing is preloaded.
 """
 
@@ -17,7 +17,7 @@ NO_MEMORY = """
 #include <string.h>
 void *__libc_calloc(size_t, size_t);
 static __thread int is_starved;
-int pthread_setname_np(pthread_t thread, const char *name) { is_starved = !strcmp(name, "network"); return 0; }
+int pthread_setname_np(pthread_t thread, const char *name) { is_starved = !strcmp(name, "tidecast"); return 0; }
 void *calloc(size_t count, size_t size) { return is_starved ? 0 : __libc_calloc(count, size); }
 """
 

@@ -103,7 +103,7 @@ impl InstallControl {
     pub(super) fn report(&self, stage: Stage, done_bytes: u64, total_bytes: u64) -> bool {
         let mut shared = self.shared();
         shared.progress = InstallProgress { stage, done_bytes, total_bytes, ..shared.progress };
-        !shared.is_cancelled && !tidecast_console::halt::is_on()
+        !shared.is_cancelled && !tidecast_threads::halt::is_on()
     }
 
     /// Gives `next` the install's tokens, and steers it from now on. Only if it is a title of the wanted

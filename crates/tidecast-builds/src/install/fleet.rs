@@ -4,7 +4,7 @@
 use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError};
-use std::thread::{self, JoinHandle};
+use std::thread;
 use std::time::{Duration, Instant};
 use std::{panic, slice};
 
@@ -12,6 +12,7 @@ use tidecast_console::{
     self as console, Control, Download, Event, FileSink, Line, Name, Options, ProvenReader,
     Refusal, Sink, Sockets, Wait, no_thread,
 };
+use tidecast_threads::{Stack, Task};
 use tidecast_wire::product::{Lineage, Product};
 
 use super::control::InstallControl;
@@ -60,7 +61,7 @@ struct Transfer<S> {
     install: InstallControl,
     events: Receiver<Event>,
     /// `None` once it has ended.
-    thread: Option<JoinHandle<Outcome<S>>>,
+    thread: Option<Task<Outcome<S>>>,
     need: Need,
     follows_branch: bool,
     /// Since when the fleet has said that it has no such title.
@@ -158,7 +159,7 @@ impl Fleet<'_> {
         let download = self.control.steer(download, need != Need::Foreign);
         let ((tell, events), control) = (mpsc::channel(), download.control());
         let run = move || job(download, &mut |event| _ = tell.send(event));
-        let thread = console::new_thread("download").and_then(|it| it.spawn(run));
+        let thread = tidecast_threads::spawn("download", Stack::Usual, run);
         let thread = Some(thread.map_err(|cause| console::Error::from(no_thread(cause)))?);
         let (install, follows_branch) = (self.control.clone(), self.follows_branch);
         Ok(Transfer {
@@ -319,7 +320,7 @@ impl<S> Transfer<S> {
 impl<S> Drop for Transfer<S> {
     fn drop(&mut self) {
         self.download.cancel();
-        let _nobody_asks_any_more = self.thread.take().map(JoinHandle::join);
+        let _nobody_asks_any_more = self.thread.take().map(Task::join);
         self.install.release();
     }
 }

@@ -11,6 +11,7 @@ use tidecast_console::{self as console, Control, Sink};
 use super::client::Client;
 use super::file::{File, failure};
 use super::storage::{OwnStorage, Storage};
+use super::threads::Threads;
 use super::{optional_path, reserve};
 use crate::arguments::{create, read_struct, required, size, text, write_struct};
 use crate::event::{Event, Happening};
@@ -26,9 +27,11 @@ pub struct Download {
     pub(crate) install: InstallControl,
     pub(crate) is_install: AtomicBool,
     pub(super) listener: Listener,
+    _threads: Threads,
 }
 
-/// Makes a download that has not started. It can be steered at once. On failure, `*download` is NULL.
+/// Makes a download that has not started. It starts the threads that it will need, and can be steered at once.
+/// On failure, `*download` is NULL.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn tidecast_download_new(
     client: Option<&Client>,
@@ -40,11 +43,12 @@ pub unsafe extern "C" fn tidecast_download_new(
         let (client, options) = (required(client, "client")?, read_struct(options, "options")?);
         let has_room_for_channels = super::memory::fit(client.line.extra_memory() as u64)?;
         reserve::set_aside();
+        let multicast = options.unicast_only == 0 && has_room_for_channels;
         let wanted = console::Options {
             profile: client.profile.clone(),
             token: text(options.token, "token")?.to_owned(),
             name: options.name()?,
-            multicast: options.unicast_only == 0 && has_room_for_channels,
+            multicast,
         };
         let mut install = Install::new(wanted.clone()).on_line(&client.line);
         let mut download = console::Download::new(wanted).on_line(&client.line);
@@ -70,6 +74,7 @@ pub unsafe extern "C" fn tidecast_download_new(
             is_install: false.into(),
             waiting: Mutex::new(Some((download, install))),
             listener,
+            _threads: Threads::for_download(multicast),
         })
     };
     guard(|| create(download, "download", make))

@@ -8,6 +8,7 @@ use std::sync::{Mutex, MutexGuard, TryLockError};
 use tidecast_console::{FileSink, ProvenReader};
 
 use super::optional_path;
+use super::threads::Threads;
 use crate::arguments::{self, create, required};
 use crate::status::{Failure, Result, Status, free, guard};
 
@@ -15,6 +16,8 @@ use crate::status::{Failure, Result, Status, free, guard};
 pub struct File {
     sink: Mutex<FileSink>,
     reader: ProvenReader,
+    /// It is last, as the sink has one of them until it is dropped.
+    _threads: Threads,
 }
 
 /// Prepares to download to `path`, which need not be UTF-8. It reads and proves all that an earlier
@@ -27,8 +30,9 @@ pub unsafe extern "C" fn tidecast_file_open(
     let open = || {
         // SAFETY: the header's rules.
         let path = required(unsafe { optional_path(path) }, "path")?;
+        let _threads = Threads::for_file();
         let sink = FileSink::new(path).map_err(failure)?;
-        Ok(File { reader: sink.reader(), sink: Mutex::new(sink) })
+        Ok(File { reader: sink.reader(), sink: Mutex::new(sink), _threads })
     };
     guard(|| create(file, "file", open))
 }

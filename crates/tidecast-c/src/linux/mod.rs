@@ -10,6 +10,7 @@ mod memory;
 mod paused;
 pub(crate) mod reserve;
 mod storage;
+mod threads;
 
 use std::ffi::{OsStr, c_char};
 use std::io::{self, ErrorKind};

@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
 use linked_list_allocator::Heap;
-use tidecast_console::halt;
+use tidecast_threads::halt;
 
 use crate::status::{Result, Status};
 

@@ -5,10 +5,10 @@
 
 use std::path::PathBuf;
 use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError};
-use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 use std::{fs, io, mem};
 
+use tidecast_threads::{Stack, Task, spawn};
 use tidecast_wire::code::HashList;
 use tidecast_wire::ids::BlockIndex;
 use tidecast_wire::proof::Node;
@@ -40,7 +40,7 @@ pub fn block_interval(layout: &Layout) -> Duration {
 /// The thread, which ends when this is dropped.
 pub struct Checkpoints {
     shared: Arc<Shared>,
-    thread: Option<JoinHandle<()>>,
+    thread: Option<Task<()>>,
 }
 
 /// Tells the checkpoints of blocks that were written.
@@ -99,7 +99,7 @@ impl Checkpoints {
         });
         let own = shared.clone();
         let thread =
-            crate::new_thread("checkpoint")?.spawn(move || own.run()).map_err(crate::no_thread)?;
+            spawn("checkpoint", Stack::Usual, move || own.run()).map_err(crate::no_thread)?;
         Ok(Self { shared, thread: Some(thread) })
     }
 
@@ -169,7 +169,7 @@ impl Drop for Checkpoints {
         let _ = self.flush();
         lock(&self.shared.state).is_ending = true;
         self.shared.changed.notify_all();
-        let _ = self.thread.take().map(JoinHandle::join);
+        let _ = self.thread.take().map(Task::join);
     }
 }
 

@@ -3,8 +3,8 @@
 //! That waits for the end of the download. A block that was read earlier could rot meanwhile, and only a lease
 //! would show that nobody had changed it, which hangs other programs while this one is stopped.
 
+use std::io;
 use std::sync::Mutex;
-use std::{io, thread};
 
 use tidecast_wire::ids::BlockIndex;
 
@@ -12,9 +12,6 @@ use super::reader::ProvenReader;
 use super::survey::unless_cancelled;
 use crate::proof::{Proof, RUN};
 use crate::{Control, Layout, lock};
-
-/// With one read at a time, the disk would idle while each is checked.
-const READS_AT_ONCE: usize = 2;
 
 /// The blocks that have changed or can't be read.
 pub fn wrong_blocks(
@@ -38,13 +35,10 @@ pub fn wrong_blocks(
             }
         }
     };
-    thread::scope(|scope| {
-        for _ in 1..READS_AT_ONCE {
-            let _leaves_more_to_do =
-                crate::new_thread("check").and_then(|it| it.spawn_scoped(scope, check));
-        }
+    // With one read at a time, the disk would idle while each is checked.
+    if tidecast_threads::beside("check", check, check).is_err() {
         check();
-    });
+    }
     unless_cancelled(control).map(|()| std::mem::take(&mut *lock(&wrong)))
 }
 
@@ -54,6 +48,7 @@ mod tests {
     use std::os::unix::fs::{FileExt, OpenOptionsExt};
     use std::path::Path;
     use std::process::Command;
+    use std::thread;
     use std::time::Duration;
 
     use tidecast_wire::proof::{lone_block_hash, prove_all};

@@ -18,6 +18,7 @@ use std::io;
 
 pub use file::ScratchFile;
 pub(crate) use rows::named_in;
+pub use syncer::WRITERS as ROW_WRITERS;
 
 use tidecast_wire::code::{HashList, Loader};
 

@@ -3,8 +3,9 @@
 use std::io;
 use std::sync::Arc;
 use std::sync::mpsc::{self, RecvTimeoutError, Sender};
-use std::thread::JoinHandle;
 use std::time::Duration;
+
+use tidecast_threads::{Stack, Task};
 
 use super::region_file::RegionFile;
 
@@ -12,15 +13,13 @@ use super::region_file::RegionFile;
 pub const INTERVAL: Duration = Duration::from_secs(2);
 /// A direct write waits behind a decode's 4 MiB of requests, so rows keep up only if about half as much
 /// of theirs is under way. A large title's writes have only 128 KiB each.
-const WRITERS: usize = 16;
-/// The usual stacks would take 34 MiB of a limit on addresses.
-const STACK: usize = 256 << 10;
+pub const WRITERS: usize = 16;
 
 /// The threads end when this is dropped. Each also ends if it fails.
 pub struct Syncer {
     file: Arc<RegionFile>,
     end: Sender<()>,
-    threads: Vec<JoinHandle<io::Result<()>>>,
+    threads: Vec<Task<io::Result<()>>>,
 }
 
 impl Syncer {
@@ -50,7 +49,7 @@ impl Syncer {
 
     /// Why a thread has ended, if one has.
     pub fn take_failure(&mut self) -> Option<io::Error> {
-        let ended = self.threads.iter().position(JoinHandle::is_finished)?;
+        let ended = self.threads.iter().position(Task::is_finished)?;
         self.threads.swap_remove(ended).join().ok()?.err()
     }
 
@@ -60,8 +59,8 @@ impl Syncer {
         run: impl FnOnce(&RegionFile) -> io::Result<()> + Send + 'static,
     ) -> io::Result<()> {
         let file = self.file.clone();
-        let named = crate::new_thread(name)?.stack_size(STACK);
-        self.threads.push(named.spawn(move || run(&file)).map_err(crate::no_thread)?);
+        let thread = tidecast_threads::spawn(name, Stack::Small, move || run(&file));
+        self.threads.push(thread.map_err(crate::no_thread)?);
         Ok(())
     }
 }
