@@ -594,3 +594,4 @@ Each entry says how a bug showed, what caused it, what was tried and what the fi
 | [1422](bug-1422-new-console-at-an-old-fleet.md) | A new console could not follow a branch at a fleet of 0.6 |
 | [1423](bug-1423-stated-product-was-ignored.md) | A label's or a base's product was ignored |
 | [1443](bug-1443-threads-started-during-a-download.md) | The C library started threads at any time of a download |
+| [1444](bug-1444-what-a-tester-found-in-kept-pieces.md) | What a tester found in kept pieces and spare names |

@@ -29,7 +29,7 @@ pub struct Budget {
     demand: Demand,
     allowance: u64,
     /// The room that is needed besides that of the staged pieces.
-    reserve: u64,
+    pub reserve: u64,
     /// What is needed besides that until the update has begun.
     spare: u64,
     /// The part of the reserve that its journal and the names of its staged files may have taken by then.

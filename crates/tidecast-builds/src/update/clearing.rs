@@ -37,7 +37,7 @@ pub fn clear(
     make_folder(&mut site.disk, TAKEN)?;
 
     let outcome = (|| {
-        departures.iter().try_for_each(|departure| departure.copy_pieces(site, journal))?;
+        departures.iter().try_for_each(|departure| departure.copy_pieces(site))?;
         journal.notes.pending = [&taking[..], &keeping].concat();
         journal.write(&mut site.disk)?;
         taking.iter().try_for_each(|action| action.perform(site, work))?;
@@ -121,7 +121,8 @@ fn actions(
         trials.extend(gaining.contains(folder).then(|| Action::Try(join(folder, TRIAL))));
     }
     actions.extend(trials);
-    actions.extend(departures.iter().map(|it| Action::Move(it.from.clone(), it.slot.clone())));
+    actions
+        .extend(departures.iter().map(|it| Action::Move(it.from.clone(), it.slot.clone(), None)));
     for folder in &survey.emptied {
         let Some(Stat::Folder(mode)) = site.disk.stat(folder)? else { continue };
         actions.push(Action::RemoveFolder(folder.clone(), mode));
@@ -147,11 +148,11 @@ impl Action {
         site.advance(0)?;
         match self {
             Self::SetMode(path, _, mode) => site.rearrange(path, Change::SetMode(*mode)),
-            Self::Move(from, to) => {
+            Self::Move(from, to, None) => {
                 let outcome = site.rearrange(from, Change::MoveTo(to));
                 unless_raced(&mut site.disk, (from, to), outcome)
             }
-            Self::SetAside(from, name, spare) => {
+            Self::Move(from, name, Some(spare)) => {
                 let outcome = set_aside(site, from, (name, spare)).map(drop);
                 unless_raced(&mut site.disk, (from, name), outcome)
             }
@@ -202,10 +203,9 @@ impl Undoing<'_, '_> {
     fn undo(&mut self, action: &Action) -> Result<()> {
         let disk = &mut self.site.disk;
         let (Action::SetMode(path, ..)
-        | Action::Move(path, _)
+        | Action::Move(path, ..)
         | Action::RemoveFolder(path, _)
-        | Action::Try(path)
-        | Action::SetAside(path, ..)) = action;
+        | Action::Try(path)) = action;
         // A run that was killed may have undone it and not synced that.
         disk.adopt(parent(path));
         match action {
@@ -226,8 +226,8 @@ impl Undoing<'_, '_> {
                 _ => Ok(()),
             },
             Action::Try(path) => remove_trial(disk, path),
-            Action::Move(from, to) => self.move_back(from, to),
-            Action::SetAside(from, name, spare) => {
+            Action::Move(from, to, None) => self.move_back(from, to),
+            Action::Move(from, name, Some(spare)) => {
                 self.move_back(from, spare.path()).and_then(|()| self.move_back(from, name))
             }
         }

@@ -10,7 +10,7 @@ use crate::manifest::BuildId;
 /// An extended attribute must fit in one block, which may have only 1 KiB.
 const KIN_IN_A_LABEL: usize = 8;
 
-/// What a build is called and what it is a version of. Version 0.6 wrote a field 3 too.
+/// What a build is called and what it is a version of.
 #[derive(Clone, Default, Encode, Decode)]
 pub struct Identity {
     #[n(0)]
@@ -21,6 +21,9 @@ pub struct Identity {
     /// Its index's [kin](Index::kin), and the versions that the folder has held.
     #[n(2)]
     pub kin: Vec<BuildId>,
+    /// Only 0.6 reads it. Without it, that takes a journal for damaged, and deletes the saves that were on their way.
+    #[cbor(n(3), default)]
+    pub is_complete: bool,
     #[n(4)]
     pub product: Option<Product>,
     /// Whether its own index states that. Any other word may be corrected later.

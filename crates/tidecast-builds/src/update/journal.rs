@@ -51,22 +51,22 @@ pub struct Notes {
 }
 
 /// A change that can be undone.
+///
+/// Add no kind. Version 0.6 would take the journal for damaged, and delete the files that were on their way.
 #[derive(Clone, Encode, Decode)]
 pub enum Action {
     /// Sets a mode, from the first to the second.
     #[n(0)]
     SetMode(#[n(0)] String, #[n(1)] u16, #[n(2)] u16),
+    /// Moves a file. A player's goes to the spare name if the disk can't give it the other.
     #[n(1)]
-    Move(#[n(0)] String, #[n(1)] String),
+    Move(#[n(0)] String, #[n(1)] String, #[n(2)] Option<Spare>),
     /// Removes an empty folder that has this mode.
     #[n(2)]
     RemoveFolder(#[n(0)] String, #[n(1)] u16),
     /// Moves a file from the work folder to this path, and back.
     #[n(3)]
     Try(#[n(0)] String),
-    /// Moves a player's bytes from the work folder to a name, or to the spare one if the disk can't.
-    #[n(4)]
-    SetAside(#[n(0)] String, #[n(1)] String, #[n(2)] Spare),
 }
 
 impl Journal {

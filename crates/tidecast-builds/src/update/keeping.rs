@@ -10,14 +10,13 @@ use super::claim::{KEPT_WHOLE_UP_TO, Whose, claim};
 use super::guard::is_in_work;
 use super::journal::{Action, Journal};
 use super::pieces::{Difference, PiecesFile, Table};
-use super::record::Record;
 use super::site::{Hashes, Site, UNREADABLE};
 use super::source::{Replaced, Stage};
 use super::survey::{Leaver, Survey};
 use super::work::{TAKEN, slot};
 use crate::disk::{Change, Disk, Spare, Stat, Uncopyable, aside, is_folder, remove_all};
 use crate::error::{Error, Result};
-use crate::manifest::{BuildId, PIECE, PieceHash, folded, join, name_of, parent};
+use crate::manifest::{PIECE, PieceHash, folded, join, name_of, parent};
 
 /// Something that leaves its place, as it was when that was decided.
 pub struct Departure {
@@ -97,7 +96,7 @@ pub fn plan_departures(
 
 impl Departure {
     /// Writes its pieces file in the work folder, if it needs one. The game is still whole meanwhile.
-    pub fn copy_pieces(&self, site: &mut Site, journal: &Journal) -> Result<()> {
+    pub fn copy_pieces(&self, site: &mut Site) -> Result<()> {
         let (Kept::Pieces(Refuge::Free(_), difference), Stat::File(file)) =
             (&self.kept, &self.found)
         else {
@@ -105,7 +104,8 @@ impl Departure {
         };
         self.remove_draft(&mut site.disk)?;
         site.enter(Stage::Applying, difference.pieces.len() as u64 * PIECE);
-        let build = name_of_build(&mut site.disk, journal, difference.build)?;
+        let name = site.names.get(&difference.build);
+        let build = name.map_or_else(|| difference.build.to_string(), |it| it.as_str().into());
         let table = Table::new(&self.from, build, difference.length, &self.hashes);
         table.write(site, &difference.pieces, &self.draft())?;
         // Others may read no more of it than of the file.
@@ -125,7 +125,7 @@ impl Departure {
     /// The step that gives a name to what is kept, if that needs one.
     pub fn setting_aside(&self) -> Option<Action> {
         let from = if let Kept::Pieces(..) = self.kept { self.draft() } else { self.slot.clone() };
-        Some(Action::SetAside(from, self.kept.refuge()?.path().into(), self.spare.clone()?))
+        Some(Action::Move(from, self.kept.refuge()?.path().into(), Some(self.spare.clone()?)))
     }
 
     /// Finds out whether that step had to take the spare name.
@@ -227,14 +227,6 @@ fn has_pieces(
         Err(Error::Disk { .. }) => Ok(false),
         outcome => outcome.map(|()| true),
     }
-}
-
-/// What to install to have a build again. That is its hash if no name is known.
-fn name_of_build(disk: &mut dyn Disk, journal: &Journal, build: BuildId) -> Result<String> {
-    let record = Record::decode(&disk.record()?).filter(|it| it.manifest.id() == build);
-    let patch = journal.patches.iter().find(|it| it.to == build).map(|it| it.part.clone());
-    let part = record.and_then(|it| it.title).or(patch);
-    Ok(part.map_or_else(|| build.to_string(), |part| part.owner.as_str().into()))
 }
 
 impl Kept {

@@ -81,6 +81,7 @@ pub fn update(
     request: Request,
 ) -> Result<usize> {
     let mut update = Update::new(Site::new(disk, source), index, request)?;
+    update.site.names = update.names_of_builds();
     let outcome = update.run();
     update.site.source.stop();
     outcome.inspect_err(|error| _ = update.tidy_after(error))
@@ -133,6 +134,7 @@ impl<'a> Update<'a> {
             build: Some(index.full.owner.clone()),
             branch: request.branch.clone(),
             kin: index.kin.clone().unwrap_or_default(),
+            is_complete: true,
             product: index.product.clone().or(request.product.clone()),
             is_product_final: index.product.is_some(),
         };
@@ -149,6 +151,20 @@ impl<'a> Update<'a> {
             identity,
             arriving,
         })
+    }
+
+    /// The index's word comes last, since it is the fleet's of today.
+    fn names_of_builds(&self) -> HashMap<BuildId, Name> {
+        let held =
+            [self.labelled.clone(), self.recorded.clone(), Statement::of_target(&self.journal)];
+        let held = held
+            .into_iter()
+            .flatten()
+            .filter_map(|it| Some((it.id, it.part.map(|part| part.owner).or(it.identity.build)?)));
+        let patched = self.journal.patches.iter().map(|patch| (patch.to, &patch.part));
+        let earlier = self.index.earlier.iter().map(|(id, full)| (*id, full));
+        let listed = patched.chain(earlier).chain([(self.index.build, &self.index.full)]);
+        held.chain(listed.map(|(id, part)| (id, part.owner.clone()))).collect()
     }
 
     fn run(&mut self) -> Result<usize> {

@@ -3,11 +3,13 @@
 use std::collections::HashMap;
 use std::rc::Rc;
 
+use tidecast_wire::ids::Name;
+
 use super::guard::Guard;
 use super::source::{Source, Stage};
 use crate::disk::{Change, Disk, FileStat, Proven, Stat};
 use crate::error::Result;
-use crate::manifest::{PIECE, PieceHash, hash_piece};
+use crate::manifest::{BuildId, PIECE, PieceHash, hash_piece};
 
 /// Stands for the hash of a piece that can't be read, which is as good as damaged.
 pub const UNREADABLE: PieceHash = [0; 16];
@@ -18,6 +20,8 @@ pub type Hashes = Rc<[PieceHash]>;
 pub struct Site<'a> {
     pub disk: Guard<'a>,
     pub source: &'a mut dyn Source,
+    /// What to ask for to have each build again, as far as that is known.
+    pub names: HashMap<BuildId, Name>,
     /// Whether the update does not fit beside the long files that it would rather keep whole.
     pub is_short_of_room: bool,
     /// By the hash of its place, the stamp that a file had before it was read, and its hashes.
@@ -30,8 +34,8 @@ pub struct Site<'a> {
 impl<'a> Site<'a> {
     pub fn new(disk: &'a mut dyn Disk, source: &'a mut dyn Source) -> Self {
         let (buffer, progress) = (vec![0; PIECE as usize], (Stage::Checking, 0, 0));
-        let (disk, seen) = (Guard::new(disk), HashMap::new());
-        Self { disk, source, is_short_of_room: false, seen, buffer, progress }
+        let (disk, (names, seen)) = (Guard::new(disk), Default::default());
+        Self { disk, source, names, is_short_of_room: false, seen, buffer, progress }
     }
 
     pub fn enter(&mut self, stage: Stage, total: u64) {

@@ -173,8 +173,12 @@ impl<'a, 's> Transaction<'a, 's> {
                 // What an abandoned update has left must not stand in the way of the download.
                 self.budget(survey, &[])?.reclaim.release(&mut self.site.disk, survey, 0)?;
             }
-            let (title, needs) =
-                Title::fetch(self.site, (full, &build, &self.route.work), is_lacking)?;
+            let fetched = Title::fetch(self.site, (full, &build, &self.route.work), is_lacking);
+            // That figure knows nothing of what the folder holds, and a player should be asked only once.
+            if let Err(Error::DiskFull { needed }) = fetched {
+                return Err(Error::DiskFull { needed: needed + self.budget(survey, &[])?.reserve });
+            }
+            let (title, needs) = fetched?;
             batches.push(Batch { leg: self.staged.len() - 1, build, title: title.into(), needs });
         }
         Ok(batches)
