@@ -11,10 +11,12 @@
 
 The first guess was that this needed clones. The first half does not: a grant that lies at a paused edge while harm to disks loses the ban does the same.
 
-**Fix.** Each entry's appendix has its time of day, and the least that its grants' commands had seen. A grant undoes a lost ban only if its command had seen an entry that was made after the ban. One number stands for all of an entry's grants, so an old one can make a ban return over a fresh one in the same entry. That errs toward the ban, and costs no memory for each console.
+**The first fix was wrong.** It stored what a grant's command had seen, and let the grant undo a lost ban only if that entry was made after the ban. The sweeps passed, as the checker asks only that bans hold. The tester of the fleet showed that in an idle fleet the last entry is old: a confirmed `unrevoke` from 5 s after the ban was undone when the ban returned, which 0.6 got right. What a command has seen is only a lower bound on when it began.
+
+**Fix.** The command is told. The edge that names the end of the history also gives the time of day, and the command's stamp carries it. Each entry's appendix has its own time, and that of the oldest command among its grants. A grant undoes a lost ban only if its command began after the ban's entry was made. One time stands for all of an entry's grants, so an old one can make a ban return over a fresh one in the same entry. That errs toward the ban, and costs no memory for each console.
 
 Refusing every grant that began before the group's `Start` would have needed nothing stored. But it fails a long publish across a power cut, and clones can fork with no `Start`.
 
-**What is left.** If the ban's entry has no time of day, as the wall clocks disagreed or a leader of 0.6 made it, the histories are ordered by their `Start`s as before.
+**What is left.** A time is lacking while the wall clocks disagree, or the command or the history is of 0.6. The grant then wins if its command had seen an entry of the winning history from after the fork, which mends only the first half. If the clocks are set back, the ban wins until they have caught up.
 
-**Test.** Three scripts in `faults/lost_bans.rs` and the seed failed without the fix. A fourth shows that a later grant still wins.
+**Test.** Three scripts in `faults/lost_bans.rs` and the seed failed without the fix. A fourth, and `returning-ban-undoes-a-later-grant.py` on real edges, failed with the first fix.

@@ -102,6 +102,11 @@ impl Fleet {
         self.node.mesh.clocks.wall.bounds(tidecast_net::now())
     }
 
+    /// The time of day for a [`Stamp`], if the edges' clocks agree on it.
+    pub fn stamp_time(&self) -> Option<u64> {
+        self.node.mesh.clocks.wall.agreed(tidecast_net::now()).map(|time| time.as_millis() as u64)
+    }
+
     /// Whether the catalogue has every change that was in force over two seconds before `now`.
     pub fn is_current(&self, now: Time) -> bool {
         let mesh = &self.node.mesh;

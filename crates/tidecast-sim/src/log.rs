@@ -203,7 +203,7 @@ impl Log {
             .chain(map.map(Edit::SetNetwork))
             .chain(self.revoking.drain(..).map(|console| Edit::Revoke(vec![identity(console)])))
         {
-            let stamp = Stamp { seen, id: self.rng.random() };
+            let stamp = Stamp { seen, id: self.rng.random(), began: None };
             self.commands
                 .push(Command { call: Call::Edit(stamp, edit.into()), open: BTreeMap::new() });
         }

@@ -52,7 +52,7 @@ pub struct Client {
     fleet: FleetDir,
     runtime: Runtime,
     /// What the command had seen when it began.
-    seen: Option<Place>,
+    seen: Option<Stamp>,
     knows_better: bool,
     /// Those of [`Self::if_spare`], while it runs.
     locks: Mutex<Option<Locks>>,
@@ -83,8 +83,9 @@ impl Client {
         self.ask_all(Request::Head {}).map(|head| self.begin_at(head))
     }
 
-    fn begin_at(&mut self, Head { place, members }: Head) {
-        self.seen = Some(place);
+    fn begin_at(&mut self, head: Head) {
+        self.seen = Some(head.stamp());
+        let Head { members, .. } = head;
         self.knows_better |= Roster { members, is_current: true }.apply_to(&mut self.fleet);
     }
 
@@ -545,7 +546,10 @@ impl Client {
     }
 
     fn stamp(&self) -> Result<Stamp, Error> {
-        self.seen.map_or_else(|| self.head(), Ok).map(Stamp::new)
+        match self.seen {
+            Some(first) => Ok(first.another()),
+            None => self.ask(Request::Head {}).map(|head: Head| head.stamp()),
+        }
     }
 
     /// The end of the history, with every change that is in force.

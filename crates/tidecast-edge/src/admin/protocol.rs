@@ -430,6 +430,16 @@ pub(super) struct Head {
     /// The fleet's edges by then.
     #[serde(default)]
     pub members: Members,
+    /// See [`Stamp::began`].
+    #[serde(default)]
+    pub time: Option<u64>,
+}
+
+impl Head {
+    /// The stamp of an edit whose command began with this.
+    pub fn stamp(&self) -> Stamp {
+        Stamp { began: self.time, ..Stamp::new(self.place) }
+    }
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -95,7 +95,16 @@ impl Cluster {
 
     /// The stamp of a command that begins now, and takes an edge's word for how far the history reaches.
     pub fn stamp(&mut self, index: usize) -> Stamp {
-        Stamp { seen: self.node(index).chain().head(), id: self.rng.random() }
+        Stamp {
+            seen: self.node(index).chain().head(),
+            id: self.rng.random(),
+            began: self.time_of_day(),
+        }
+    }
+
+    /// In milliseconds since 1970, if the wall clocks agree on it.
+    pub(crate) fn time_of_day(&self) -> Option<u64> {
+        self.wall_clock.map(|zero| (zero + self.now.0).as_millis() as u64)
     }
 
     /// Begins a call, and returns the number under which its answer will be.

@@ -75,7 +75,11 @@ impl Studio {
             5 if rng.random_bool(0.5) => Wish::Remove { branch: rng.random_range(0..BRANCHES) },
             _ => Wish::Move { branch: rng.random_range(0..BRANCHES), build, at },
         };
-        let stamp = Stamp { seen: cluster.node(index).chain().head(), id: rng.random() };
+        let stamp = Stamp {
+            seen: cluster.node(index).chain().head(),
+            id: rng.random(),
+            began: cluster.time_of_day(),
+        };
         tracing::info!(at = ?cluster.now.0, index, ?wish, ?stamp, "the studio begins a command");
         let call = cluster.begin(index, Call::Edit(stamp, titles::command(wish, now).into()));
         self.open.insert(stamp.id, Sent { wish, now, call, index, after: self.slot });

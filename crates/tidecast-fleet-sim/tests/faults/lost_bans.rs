@@ -53,10 +53,9 @@ fn a_grant_that_a_clone_made_before_a_ban_does_not_undo_it() {
 }
 
 #[test]
-fn a_grant_that_had_seen_an_entry_from_after_a_ban_undoes_it() {
+fn a_grant_that_began_after_a_ban_undoes_it_though_its_fleet_was_idle_in_between() {
     let mut fleet = cloned();
     ban(&mut fleet);
-    fleet.edit(3, revoke("other")).unwrap();
     let stamp = fleet.stamp(3);
     grant(&mut fleet, 3, stamp);
     reunite(&mut fleet);

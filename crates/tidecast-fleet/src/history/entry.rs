@@ -21,6 +21,7 @@ use super::edit::Edit;
 use super::lists::RestOfList;
 use super::memory::SpareMemory;
 use super::roster::{Members, Voters};
+use super::since::Since;
 use crate::error::Rejection;
 use crate::format::Format;
 
@@ -59,12 +60,21 @@ pub struct Stamp {
     pub seen: Place,
     /// A random number. The fleet decides once for each, so a command that asks again must repeat it.
     pub id: u64,
+    /// When the command began, by the edges' clocks, in milliseconds since 1970. For an orphan, when it was made.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub began: Option<u64>,
 }
 
 impl Stamp {
     /// The stamp of a new edit.
     pub fn new(seen: Place) -> Self {
-        Self { seen, id: rand::random() }
+        Self { seen, id: rand::random(), began: None }
+    }
+
+    /// That of another edit of the same command.
+    #[must_use]
+    pub fn another(self) -> Self {
+        Self { id: rand::random(), ..self }
     }
 }
 
@@ -130,9 +140,9 @@ pub struct Appendix {
     /// The fleet's time then. A leader that had lost it gives the time from which it would resume.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub fleet_time: Option<FleetTime>,
-    /// The last slot that the commands of all its grants had seen.
+    /// When the oldest of its grants' commands began.
     #[serde(skip_serializing_if = "Option::is_none")]
-    pub seen: Option<u64>,
+    pub granted: Option<Since>,
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     pub in_force: InForce,
 }

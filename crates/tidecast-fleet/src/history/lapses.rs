@@ -8,6 +8,7 @@ use super::chain::Chain;
 use super::edit::Edit;
 use super::guard::{Subject, subjects};
 use super::lost_moves::held_back;
+use super::since::Since;
 use super::state::State;
 
 impl Chain {
@@ -16,13 +17,14 @@ impl Chain {
     /// seconds since 1970.
     pub fn bans_lost_to(&self, winner: &Self, today: u64) -> BTreeSet<String> {
         let (fork, state, mut lost) = (self.fork_with(winner), winner.state(), BTreeSet::new());
-        for (_, edit) in self.orphans(fork, winner) {
+        for (stamp, edit) in self.orphans(fork, winner) {
             if let Edit::RevokeCertificates(lists) = &edit {
                 let mut serials = Revocations::serials_in(lists);
                 let lacks = serials.any(|it| !state.catalogue.revoked_serials.contains(&it));
                 lost.extend(lacks.then(|| "the certificates that were revoked".to_owned()));
             }
-            let Ok(left) = state.reinstate(edit.clone(), fork.slot) else { continue };
+            let banned = Since { slot: fork.slot, time: stamp.began };
+            let Ok(left) = state.reinstate(edit.clone(), banned) else { continue };
             // What is left of a branch's edit lacks its rollback.
             let edit = if matches!(edit, Edit::SetBranch { .. }) { edit } else { left };
             // What is done to a build is done to its index.

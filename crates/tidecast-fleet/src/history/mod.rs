@@ -24,6 +24,7 @@ mod returns;
 pub mod roster;
 mod rules;
 pub mod seal;
+pub mod since;
 pub mod state;
 mod studios;
 #[cfg(test)]

@@ -12,6 +12,7 @@ use super::edit::Edit;
 use super::entry::{Appendix, Body, Place, Stamp, Verdict};
 use super::guard::Subject;
 use super::state::State;
+use crate::format::Format;
 
 /// What is added to an edit's ID. Under its own, an orphan could be mistaken for a retry that was refused.
 const RESTRICTION: u64 = 1;
@@ -25,42 +26,31 @@ impl Chain {
         let (mut publishes, mut restrictions) = (Vec::new(), Vec::new());
         // An archive may be seeded from the older of two histories, which must then undo no change of the newer.
         // Where their order is in doubt, a ban counts as the later change, and a publish as the earlier.
-        let (own_entries, their_entries) = (self.dates_after(fork), winner.dates_after(fork));
-        let (own, theirs) = (starts(&own_entries), starts(&their_entries));
-        let last_before = |start: Option<&Dated>, in_doubt: bool| {
-            let Some(Dated { made_at: began, .. }) = start else { return fork };
+        let (own, theirs) = (self.starts_after(fork), winner.starts_after(fork));
+        let last_before = |start: Option<&(Place, Option<u64>)>, in_doubt: bool| {
+            let Some((_, began)) = start else { return fork };
             let is_later =
                 |at: Option<u64>| at.zip(*began).map_or(in_doubt, |(at, began)| at > began);
-            theirs.iter().find(|it| is_later(it.made_at)).map_or(winner.head(), |it| it.previous)
+            theirs.iter().find(|it| is_later(it.1)).map_or(winner.head(), |it| it.0)
         };
         let before_bans = last_before(own.last(), false);
-        // Clones run side by side, so even a group that began later may have made entries before a ban.
-        let before_ban_in = |slot: u64| {
-            let Some(banned_at) = own_entries[(slot - fork.slot - 1) as usize].made_at else {
-                return before_bans;
-            };
-            let later = their_entries.iter().find(|it| it.made_at > Some(banned_at));
-            later.map_or(winner.head(), |it| it.previous).max(before_bans)
-        };
         let verdicts = self.whole_verdicts_after(fork);
         let own_times = own_times(verdicts.iter().map(|it| &it.2));
+        let times = self.times_after(fork);
         for (slot, id, verdict) in verdicts {
+            let began = times.get(&slot).copied();
             let stamped =
-                |seen, added| move |edit| (Stamp { seen, id: id.wrapping_add(added) }, edit);
+                |seen, added| move |edit| (Stamp { seen, id: id.wrapping_add(added), began }, edit);
             let restriction = verdict
                 .restriction()
                 .and_then(|it| self.state().still_restricted(it, (winner.state(), fork.slot)));
             // A map grants too, so it yields to any other that has been set since the fork.
-            let seen = if matches!(restriction, Some(Edit::SetNetwork(_))) {
-                fork
-            } else {
-                before_ban_in(slot)
-            };
+            let seen =
+                if matches!(restriction, Some(Edit::SetNetwork(_))) { fork } else { before_bans };
             restrictions.extend(restriction.map(stamped(seen, RESTRICTION)));
             // One that was only reinstated is older than its group.
-            let group = own
-                .iter()
-                .rfind(|it| it.previous.slot < slot && matches!(verdict, Verdict::Made(_)));
+            let group =
+                own.iter().rfind(|it| it.0.slot < slot && matches!(verdict, Verdict::Made(_)));
             let seen = last_before(group, true);
             publishes.extend(
                 self.state().still_published(verdict, &own_times).map(stamped(seen, PUBLISH)),
@@ -124,26 +114,23 @@ impl Chain {
         all
     }
 
-    fn dates_after(&self, fork: Place) -> Vec<Dated> {
-        let date = |(place, (body, appendix)): (Place, (Body, Appendix))| Dated {
-            previous: self.place(place.slot - 1).expect("a chain has no gap"),
-            is_start: matches!(body, Body::Start(_)),
-            made_at: appendix.made_at,
-        };
-        self.opened(fork.slot + 1..=self.head().slot).map(date).collect()
+    /// The times of day of the entries after a place. Orphans are stored, and 0.6 could read none that had one.
+    fn times_after(&self, fork: Place) -> BTreeMap<u64, u64> {
+        if self.state().format < Format::V0_7 {
+            return BTreeMap::new();
+        }
+        let entries = self.opened(fork.slot + 1..=self.head().slot);
+        entries.filter_map(|(place, (_, appendix))| Some((place.slot, appendix.made_at?))).collect()
     }
-}
 
-/// An entry, by the place before it, with its time of day.
-#[derive(Clone, Copy)]
-struct Dated {
-    previous: Place,
-    is_start: bool,
-    made_at: Option<u64>,
-}
-
-fn starts(entries: &[Dated]) -> Vec<Dated> {
-    entries.iter().copied().filter(|entry| entry.is_start).collect()
+    /// For each `Start` after a place, the place before it, and its time of day.
+    fn starts_after(&self, fork: Place) -> Vec<(Place, Option<u64>)> {
+        let start = |(place, (body, appendix)): (Place, (Body, Appendix))| match body {
+            Body::Start(_) => Some((self.place(place.slot - 1)?, appendix.made_at)),
+            _ => None,
+        };
+        self.opened(fork.slot + 1..=self.head().slot).filter_map(start).collect()
+    }
 }
 
 /// The last release time that each title was given, other than by a branch's move.

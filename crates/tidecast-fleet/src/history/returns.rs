@@ -9,6 +9,7 @@ use super::entry::Verdict;
 use super::guard::{LastEdits, Subject, subjects};
 use super::lost_moves::held_back;
 use super::releases::Builds;
+use super::since::Since;
 use super::state::State;
 use crate::error::Rejection;
 
@@ -17,7 +18,7 @@ impl State {
     pub(crate) fn take_back(
         &self,
         restriction: Edit,
-        seen: u64,
+        banned: Since,
         now: Option<u64>,
     ) -> Result<Vec<Verdict>, Rejection> {
         let builds = Builds { committed: &self.catalogue, served: &self.catalogue, state: self };
@@ -28,20 +29,25 @@ impl State {
             (Edit::Withdraw(build), Some(now)) => builds.call_off(build, now),
             _ => Vec::new(),
         };
-        let first = Verdict::Reinstated(self.reinstate(restriction, seen)?);
+        let first = Verdict::Reinstated(self.reinstate(restriction, banned)?);
         Ok([first].into_iter().chain(sequels.into_iter().map(Verdict::Made)).collect())
     }
 
-    /// What is left of a restriction, without what has been undone by commands that had seen more than `seen`.
-    pub(super) fn reinstate(&self, mut restriction: Edit, seen: u64) -> Result<Edit, Rejection> {
+    /// What is left of a restriction, without what has been undone by commands that began after it.
+    pub(super) fn reinstate(
+        &self,
+        mut restriction: Edit,
+        banned: Since,
+    ) -> Result<Edit, Rejection> {
         // What is done to a build is done to its parts.
         let is_undone = |title: &Name, by: fn(LastEdits) -> u64| {
             let mut both = [title.clone()].into_iter().chain(title.owner()).map(Subject::Title);
-            both.any(|it| self.began_after(by(self.guard.last(&it)), seen))
+            both.any(|it| self.began_after(by(self.guard.last(&it)), banned))
         };
         let is_listed = |title: &Name| self.catalogue.titles.contains_key(title);
-        let is_granted = |subject: &Subject| self.began_after(self.guard.last(subject).grant, seen);
-        let cap = |title: &Name, at: &mut u64| *at = self.due_by_moves(title, seen).min(*at);
+        let is_granted =
+            |subject: &Subject| self.began_after(self.guard.last(subject).grant, banned);
+        let cap = |title: &Name, at: &mut u64| *at = self.due_by_moves(title, banned).min(*at);
         match &mut restriction {
             Edit::Revoke(consoles) => {
                 consoles.retain(|it| !is_granted(&Subject::Console(it.clone())))
@@ -76,13 +82,13 @@ impl State {
         }
     }
 
-    /// When a branch that has been sent to a title's build since `seen` comes to it. No older hold outlasts that.
-    fn due_by_moves(&self, title: &Name, seen: u64) -> u64 {
+    /// When a branch that has been sent to a title's build since a hold comes to it. The hold does not outlast that.
+    fn due_by_moves(&self, title: &Name, banned: Since) -> u64 {
         let build = whole(title);
         let branches = self.catalogue.branches.iter().filter(|(_, branch)| branch.ever_has(&build));
         let moves = branches.filter_map(|it| self.targets.get(&(it.0.clone(), build.clone())));
         moves
-            .filter(|(slot, _)| self.began_after(*slot, seen))
+            .filter(|(slot, _)| self.began_after(*slot, banned))
             .map(|(_, at)| *at)
             .min()
             .unwrap_or(HELD)

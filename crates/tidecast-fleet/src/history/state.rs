@@ -19,6 +19,7 @@ use super::entry::{Appendix, Body, Place, Stamp, Start, Verdict, next_id};
 use super::guard::Guard;
 use super::memory::SpareMemory;
 use super::roster::Members;
+use super::since::Since;
 use crate::error::Rejection;
 use crate::format::Format;
 
@@ -51,8 +52,8 @@ pub struct State {
     /// The highest epoch number that any group has been given.
     pub(crate) reserved: u64,
     pub(super) guard: Guard,
-    /// For each entry with grants, the last slot that all their commands had seen.
-    seen_by_grants: MapS<u64, u64>,
+    /// For each entry with grants, when the oldest of their commands began.
+    granted: MapS<u64, Since>,
     /// The fleet's time when the last entry was made, if that says.
     pub(crate) fleet_time: Option<FleetTime>,
     /// The last that a leader knew of each edge whose memory can't hold a full list of revoked consoles.
@@ -90,8 +91,8 @@ impl State {
 
     pub(super) fn apply(&mut self, place: Place, (body, appendix): (Body, &Appendix)) {
         (self.head, self.fleet_time) = (place, appendix.fleet_time);
-        if let Some(seen) = appendix.seen {
-            self.note_seen(place.slot, seen);
+        if let Some(began) = appendix.granted {
+            self.note_grant(place.slot, began);
         }
         self.note_indexes(&appendix.indexes);
         for edit in appendix.repeats.as_ref().map(|it| it.edits(self)).iter().flatten() {
@@ -133,17 +134,17 @@ impl State {
         }
     }
 
-    /// Notes that the command of a grant in this slot had seen the history only up to `seen`. Returns the least so far.
-    pub(crate) fn note_seen(&mut self, slot: u64, seen: u64) -> u64 {
-        let least = self.seen_by_grants.get(&slot).map_or(seen, |earlier| seen.min(*earlier));
-        self.seen_by_grants.insert_cow(slot, least);
-        least
+    /// Notes when the command of a grant in this slot began. Returns the earliest so far.
+    pub(crate) fn note_grant(&mut self, slot: u64, began: Since) -> Since {
+        let earliest = self.granted.get(&slot).map_or(began, |other| other.earliest(began));
+        self.granted.insert_cow(slot, earliest);
+        earliest
     }
 
-    /// Whether the grant in a slot is from a command that began after the entry that follows `earlier`. One that
-    /// only landed later, as from a paused edge, was not meant to undo a ban of that time.
-    pub(super) fn began_after(&self, slot: u64, earlier: u64) -> bool {
-        self.seen_by_grants.get(&slot).copied().unwrap_or(slot) > earlier
+    /// Whether the grant in a slot is from a command that began after a ban. One that only landed later, as from a
+    /// paused edge, was not meant to undo that.
+    pub(super) fn began_after(&self, slot: u64, ban: Since) -> bool {
+        slot > ban.slot && self.granted.get(&slot).is_none_or(|began| began.is_after(ban))
     }
 
     pub(crate) fn decide(&mut self, id: u64, verdict: &Verdict, slot: u64) {

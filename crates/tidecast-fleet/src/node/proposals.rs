@@ -15,6 +15,7 @@ use crate::error::Rejection;
 use crate::history::backlog::in_force;
 use crate::history::edit::Edit;
 use crate::history::entry::{Appendix, Body, Place, Verdict, next_id};
+use crate::history::since::Since;
 use crate::history::state::State;
 
 /// Edits that may wait for an entry. Later ones are dropped, and their edges send them again.
@@ -112,6 +113,7 @@ impl Node {
                 let seen = Some(request.stamp.seen).filter(|seen| self.chain.contains(*seen));
                 let seen = if host.breaks(Rule::GuardEdits) { Some(state.head) } else { seen };
                 let seen = seen.map_or(0, |seen| seen.slot);
+                let began = Since { slot: seen, time: request.stamp.began };
                 let embargo = request.edit.embargo();
                 let indexes = request.intent.indexes.clone();
                 // A move later in the same entry must know their products.
@@ -136,7 +138,7 @@ impl Node {
                     .inspect(|_| appendix.lists.extend(rest))
                     .unwrap_or_else(|rejection| vec![self.refusal(rejection)]);
                 if !undoes_no_ban && matches!(decided.first(), Some(Verdict::Made(_))) {
-                    appendix.seen = Some(state.note_seen(state.head.slot + 1, seen));
+                    appendix.granted = Some(state.note_grant(state.head.slot + 1, began));
                 }
                 for (id, verdict) in
                     std::iter::successors(Some(id), |id| Some(next_id(*id))).zip(decided)
@@ -181,7 +183,8 @@ impl Node {
                 Ok(vec![Verdict::Reinstated(state.list_again(name, *title, seen, self.groups)?)])
             }
             edit if request.is_orphan => {
-                state.take_back(edit, seen, host.time_of_day().map(|it| it.as_secs()))
+                let banned = Since { slot: seen, time: request.stamp.began };
+                state.take_back(edit, banned, host.time_of_day().map(|it| it.as_secs()))
             }
             Edit::Publish(name, title) if request.is_lost_publish => {
                 Ok(vec![Verdict::Reinstated(state.list_again(name, title, seen, self.groups)?)])

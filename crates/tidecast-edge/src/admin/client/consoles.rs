@@ -36,8 +36,7 @@ impl Client {
     /// A command that is still running has the last word, so it asks again if another came between.
     fn revoke_batch(&self, consoles: &[ConsoleId], rest: Option<RestOfList>) -> Result<Ban, Error> {
         loop {
-            let Head { place, .. } = self.ask_all(Request::Head {})?;
-            let stamp = Stamp::new(place);
+            let stamp = self.ask_all::<Head>(Request::Head {})?.stamp();
             let request =
                 Request::Revoke { stamp, consoles: consoles.to_vec(), rest: rest.clone() };
             // No one edge that hangs can delay a short list. A long one would fill the operator's line.
@@ -81,10 +80,10 @@ impl Client {
 
     /// Lets consoles back in.
     pub fn unrevoke(&self, consoles: &[ConsoleId]) -> Result<(), Error> {
-        let (seen, mut last) = (self.stamp()?.seen, Ok(()));
+        let (first, mut last) = (self.stamp()?, Ok(()));
         for (consoles, rest) in parts(consoles, false) {
             let consoles = consoles.to_vec();
-            last = self.change(Request::Unrevoke { stamp: Stamp::new(seen), consoles, rest });
+            last = self.change(Request::Unrevoke { stamp: first.another(), consoles, rest });
             if !matches!(last, Ok(()) | Err(Error::Waiting)) {
                 break;
             }

@@ -205,7 +205,8 @@ impl Server {
                 reply(send, Ok(report)).await;
             }
             Request::Head {} => {
-                let head = |place| Head { place, members: fleet.known_members() };
+                let time = fleet.stamp_time();
+                let head = |place| Head { place, members: fleet.known_members(), time };
                 reply(send, agreed(fleet.seen().boxed()).await.map(head)).await
             }
             Request::Confirmed { after, .. } => {

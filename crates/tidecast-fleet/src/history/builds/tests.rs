@@ -3,6 +3,7 @@ use tidecast_wire::token::{Claims, PublicKey, TokenKey};
 
 use super::*;
 use crate::history::fixture::{Fleet, NOW, SOON, TOMORROW, count_out, listing, name, part};
+use crate::history::since::Since;
 
 #[test]
 fn one_entry_withdraws_or_reschedules_every_part_even_for_an_older_edge() {
@@ -228,7 +229,9 @@ fn a_ban_that_returns_is_dropped_only_for_an_edit_that_would_undo_it() {
         let mut fleet = Fleet::new();
         let fork = fleet.slot;
         fleet.edit(meanwhile);
-        let is_kept = |ban: &Edit| fleet.committed.reinstate(ban.clone(), fork).is_ok();
+        let is_kept = |ban: &Edit| {
+            fleet.committed.reinstate(ban.clone(), Since { slot: fork, time: None }).is_ok()
+        };
         assert_eq!([&withdrawal, &embargo].map(is_kept), returns);
     }
 }

@@ -1,3 +1,4 @@
+use crate::history::since::Since;
 use tidecast_trust::ArchiveKey;
 use tidecast_wire::catalogue::{Branch, Catalogue, Move, Plan};
 use tidecast_wire::ids::{ConsoleId, ObjectId};
@@ -85,7 +86,9 @@ impl History {
                 Edit::Publish(name, title) => state
                     .list_again(name, title, seen, "232.7.0.0/27".parse().ok())
                     .map(|it| vec![Verdict::Reinstated(it)]),
-                restriction => state.take_back(restriction, seen, Some(NOW)),
+                restriction => {
+                    state.take_back(restriction, Since { slot: seen, time: stamp.began }, Some(NOW))
+                }
             };
             winner.store(taken.unwrap_or_default(), Appendix::default());
         }
