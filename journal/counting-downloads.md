@@ -44,4 +44,8 @@ Letting the lowest try win would miss fewer, but a first try that returns from a
 
 ## Edges of 0.6
 
-They count outside the set, and ask by heartbeat whether another edge has had a repeat's previous try. Until the history's format is raised, edges of 0.7 answer that question, and ask it for three rounds before they record a repeat. All of that can go with the support for 0.6.
+They count in their own totals, and ask by heartbeat whether another edge has had a repeat's previous try. Until the history's format is raised, edges of 0.7 [do the same](bugs/bug-1484-counts-with-no-copy.md), and ask for three rounds before they count a repeat. All of that can go with the support for 0.6.
+
+## Cost
+
+The manual's table is from one run of each size, on busy cores, and from before sets had lineages. The longest single step was 0.27 s at 930 downloads a second, and 0.86 s at 8,300. That holds up `status`, and no shard.

@@ -595,3 +595,4 @@ Each entry says how a bug showed, what caused it, what was tried and what the fi
 | [1423](bug-1423-stated-product-was-ignored.md) | A label's or a base's product was ignored |
 | [1443](bug-1443-threads-started-during-a-download.md) | The C library started threads at any time of a download |
 | [1444](bug-1444-what-a-tester-found-in-kept-pieces.md) | What a tester found in kept pieces and spare names |
+| [1484](bug-1484-counts-with-no-copy.md) | What a tester found in the new counts and probes |

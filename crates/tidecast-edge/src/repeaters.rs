@@ -42,7 +42,8 @@ impl Prober {
     async fn keep_asking(&self, fleet: &Fleet, stats: &Stats) {
         loop {
             let map = fleet.catalogue().borrow().network.clone();
-            map.iter().for_each(|map| stats.repeaters().follow(map));
+            map.iter()
+                .for_each(|map| stats.repeaters().follow(map, |it| self.socket_for(it).is_some()));
             let due = stats.repeaters().take_due(now(), PROBES_AT_ONCE);
             due.into_iter().for_each(|(repeater, unanswered)| self.ask(repeater, unanswered));
             tokio::time::sleep(PROBE_EVERY).await;
@@ -52,10 +53,15 @@ impl Prober {
     fn ask(&self, repeater: SocketAddr, unanswered: u32) {
         // A router's own AMT relay may take only a plain discovery.
         let question = probe::question(self.nonce, unanswered.is_multiple_of(2));
-        let can_reach = |(source, _): &&(IpAddr, _)| source.is_ipv6() == repeater.is_ipv6();
-        for (_, socket) in self.sockets.iter().filter(can_reach) {
-            let _counts_as_unanswered = socket.try_send_to(&question, repeater);
-        }
+        let _counts_as_unanswered =
+            self.socket_for(repeater).map(|it| it.try_send_to(&question, repeater));
+    }
+
+    /// An edge names a repeater only to consoles of its family, so it has no use for one that it can't probe.
+    fn socket_for(&self, repeater: SocketAddr) -> Option<&UdpSocket> {
+        let of_family =
+            self.sockets.iter().find(|(source, _)| source.is_ipv6() == repeater.is_ipv6());
+        of_family.map(|(_, socket)| socket)
     }
 
     async fn keep_hearing(&self, socket: &UdpSocket, stats: &Stats) {

@@ -23,7 +23,7 @@ const ANSWER_WAIT: Duration = Duration::from_secs(5);
 const TITLES_AT_ONCE: usize = 500;
 const LINKS_AT_ONCE: usize = 2000;
 
-/// One edge's counts, through its restarts. Its finished downloads are only those that it counted under 0.6.
+/// One edge's counts, through its restarts. Its finished downloads are only those that it counted while any edge ran 0.6.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Totals {
     pub sent_bytes: u64,

@@ -34,6 +34,10 @@ fn main() {
     let (mut rng, mut costs) = (SmallRng::seed_from_u64(1), Costs::default());
     let places = Vec::from_iter((0..ACCESS_LINKS).map(place));
     let mut sets = Vec::from_iter((0..EDGES).map(|_| FinishedSet::default()));
+    for edge in (1..EDGES).chain(1..EDGES) {
+        let question = sets[edge].question();
+        costs.call(&mut sets, edge, 0, &question);
+    }
     let (began, memory_before, mut made) = (Instant::now(), memory("VmRSS:"), 0);
     for round in 1..=(seconds + 100) * ROUNDS {
         let mut batches = vec![Vec::new(); EDGES];

@@ -3,7 +3,6 @@
 mod finished;
 
 use std::collections::BTreeMap;
-use std::sync::atomic::AtomicBool;
 use std::sync::{Mutex, MutexGuard};
 use std::time::Duration;
 
@@ -48,7 +47,8 @@ macro_rules! stats {
             intake: Mutex<Intake>,
             finished: Mutex<FinishedSet>,
             credits: Mutex<Credits>,
-            has_old_edges: AtomicBool,
+            /// When it last knew that an edge might run 0.6, and whether it still does.
+            old_edges: Mutex<Option<(Time, bool)>>,
             refusals_by_reason: Mutex<BTreeMap<String, u64>>,
             /// How its own consoles are getting on.
             pub census: Census,
@@ -150,7 +150,7 @@ impl Stats {
         lock(&self.downloads).get(&title).copied().unwrap_or_default()
     }
 
-    /// The failures, through restarts, and the downloads that finished here under 0.6. A failure is taken back if its
+    /// The failures, through restarts, and the downloads that finished here while any edge ran 0.6. A failure is taken back if its
     /// console returns.
     pub fn outcomes(&self) -> Outcomes {
         self.outcome_counter().total()

@@ -20,6 +20,13 @@ fn place() -> Arc<Place> {
     Place { title: "patch".parse().unwrap(), links: vec!["backbone".parse().unwrap()] }.into()
 }
 
+/// Sets that have met.
+fn fleet<const EDGES: usize>() -> [FinishedSet; EDGES] {
+    let mut sets = [(); EDGES].map(|()| FinishedSet::default());
+    (1..EDGES).chain(1..EDGES).for_each(|edge| ask(&mut sets, edge, 0));
+    sets
+}
+
 fn carried(update: &Update) -> Update {
     Update::from_bytes(&update.to_bytes()).unwrap()
 }
@@ -36,7 +43,7 @@ fn ask(sets: &mut [FinishedSet], asker: usize, other: usize) {
 fn a_download_that_was_copied_is_counted_and_none_is_counted_twice() {
     for seed in 0..40 {
         let (mut rng, place) = (SmallRng::seed_from_u64(seed), place());
-        let mut sets = Vec::from_iter((0..EDGES).map(|_| FinishedSet::default()));
+        let mut sets = fleet::<EDGES>();
         let (mut reporting, mut reported) = (Vec::new(), BTreeSet::new());
         let (mut away, mut returns_at, mut next_fault) = (None, 0, 0);
         for second in 0..700 {
@@ -50,6 +57,7 @@ fn a_download_that_was_copied_is_counted_and_none_is_counted_twice() {
                 let disk = carried(&sets[edge].take_unsaved().unwrap());
                 sets[edge] = FinishedSet::default();
                 rng.random_bool(0.7).then(|| sets[edge].merge(disk));
+                ask(&mut sets, edge, (edge + 1) % EDGES);
             }
             let up = Vec::from_iter((0..EDGES).filter(|edge| Some(*edge) != away));
             if second < 580 {
@@ -64,10 +72,10 @@ fn a_download_that_was_copied_is_counted_and_none_is_counted_twice() {
                 if !up.contains(&edge) {
                     return true;
                 }
-                let (second, offer) = (records[0].second, carried(&sets[edge].offer(records)));
+                let offer = carried(&sets[edge].offer(records));
                 let other = *up.iter().rfind(|other| **other != edge).unwrap();
-                let answer = sets[other].answer(offer);
-                let is_kept = second >= answer.keeps_from();
+                let answer = sets[other].answer(offer.clone());
+                let is_kept = answer.keeps(&offer);
                 sets[edge].merge(answer);
                 !is_kept || (*repeats < 4 && rng.random_bool(0.2))
             });
@@ -85,7 +93,7 @@ fn a_download_that_was_copied_is_counted_and_none_is_counted_twice() {
 
 #[test]
 fn a_repeat_is_known_though_its_report_has_just_gone_into_the_checkpoint() {
-    let (mut sets, place) = ([(); 2].map(|()| FinishedSet::default()), place());
+    let (mut sets, place) = (fleet::<2>(), place());
     sets[0].advance(19 * SECOND);
     sets[0].insert_new(&mut [record(1, 0, &place)]);
     sets[1].advance(25 * SECOND);
@@ -100,8 +108,8 @@ fn a_repeat_is_known_though_its_report_has_just_gone_into_the_checkpoint() {
 }
 
 #[test]
-fn an_edge_with_a_new_disk_does_not_replace_the_fleets_sums() {
-    let (mut sets, place) = ([(); 2].map(|()| FinishedSet::default()), place());
+fn a_later_checkpoint_with_fewer_downloads_does_not_replace_the_fleets() {
+    let (mut sets, place) = (fleet::<2>(), place());
     sets[0].insert_new(&mut [1, 2].map(|id| record(id, 0, &place)));
     sets[0].advance(100 * SECOND);
     sets[1].insert_new(&mut [record(1, 1, &place)]);
@@ -109,6 +117,28 @@ fn an_edge_with_a_new_disk_does_not_replace_the_fleets_sums() {
     ask(&mut sets, 0, 1);
     ask(&mut sets, 1, 0);
     assert_eq!(sets.each_ref().map(|set| set.sums().downloads), [2, 2]);
+}
+
+#[test]
+fn what_new_disks_have_counted_is_added_to_what_an_old_one_brings_back() {
+    for seconds_apart in [15, 500] {
+        let (mut sets, place) = ([(); 2].map(|()| FinishedSet::default()), place());
+        sets[0].advance(1000 * SECOND);
+        sets[0].insert_new(&mut [1, 2].map(|id| record(id, 0, &place)));
+        sets[0].advance(100 * SECOND);
+        sets[1].insert_new(&mut [3, 4, 5].map(|id| record(id, 0, &place)));
+        sets[1].advance(seconds_apart * SECOND);
+        for id in 6..10 {
+            ask(&mut sets, 0, 1);
+            ask(&mut sets, 1, 0);
+            sets[1].insert_new(&mut [record(id, 0, &place)]);
+            sets.iter_mut().for_each(|set| set.advance(30 * SECOND));
+        }
+        ask(&mut sets, 0, 1);
+        let mut restarted = FinishedSet::default();
+        restarted.merge(carried(&sets[0].take_unsaved().unwrap()));
+        assert_eq!([&sets[0], &sets[1], &restarted].map(|set| set.sums().downloads), [9; 3]);
+    }
 }
 
 #[test]

@@ -27,10 +27,10 @@ impl Finished {
     /// Those of these titles, and of the links in `rates`.
     pub fn of(stats: &Stats, titles: &[TitleStatus], rates: Vec<(Name, u64)>) -> Self {
         let set = stats.finished();
-        let title =
-            |it: &TitleStatus| Some((it.name.clone(), set.sums().titles.get(&it.name)?.clone()));
+        let sums = set.sums();
+        let title = |it: &TitleStatus| Some((it.name.clone(), sums.titles.get(&it.name)?.clone()));
         let link = |(name, rate_bps): (Name, u64)| {
-            let downloads = *set.sums().links.get(&name)?;
+            let downloads = *sums.links.get(&name)?;
             Some((name, Below { downloads, rate_bps }))
         };
         Self {

@@ -16,7 +16,7 @@ const MOST_NAMED: usize = 5;
 /// The map's repeaters. It names only those in trouble, since there may be thousands.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Repeaters {
-    /// How many the map has.
+    /// How many the map has, in the edges' address families.
     pub listed: usize,
     /// Those that answer no edge.
     pub down: BTreeSet<ListedRepeater>,

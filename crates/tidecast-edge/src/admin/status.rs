@@ -457,15 +457,15 @@ fn best_known_relays<'a>(reports: impl Iterator<Item = &'a Report>) -> Vec<Relay
     reports.max_by_key(up).map(|report| report.relays.clone()).unwrap_or_default()
 }
 
-/// The repeaters by the edges that probe them. One that is cut off may have an old map, so it counts only if all are.
+/// The repeaters by the edges that probe them. One that is cut off may have an old map, and one that lacks an address
+/// family probes only some, so those count only if none is better off.
 fn merge_repeaters(reports: &[&Report]) -> Repeaters {
-    let mut probing = Vec::from_iter(reports.iter().filter(|report| report.repeaters.is_some()));
-    probing.sort_by_key(|report| authority(&report.edge.fleet));
-    let Some(best) = probing.pop() else { return Repeaters::default() };
-    let others = probing.into_iter().filter(|it| it.edge.fleet.current == best.edge.fleet.current);
-    others
-        .flat_map(|it| &it.repeaters)
-        .fold(best.repeaters.clone().unwrap_or_default(), Repeaters::merged)
+    let findings =
+        reports.iter().filter_map(|it| Some((it.edge.fleet.current, it.repeaters.as_ref()?)));
+    let rank = |(is_current, found): &(bool, &Repeaters)| (*is_current, found.listed);
+    let Some(best) = findings.clone().max_by_key(rank) else { return Repeaters::default() };
+    let as_good = findings.filter(|it| rank(it) == rank(&best));
+    as_good.fold(best.1.clone(), |all, (_, found)| all.merged(found))
 }
 
 /// The titles as the edge with most authority has them, with every edge's copies.

@@ -45,8 +45,8 @@ struct Sharer {
 
 #[derive(Clone, Copy, Default)]
 struct Peer {
-    /// Whether its last answer came from a set. An edge of 0.6 has none.
-    has_set: Option<bool>,
+    /// Whether it has been asked since this edge started.
+    was_asked: bool,
     /// The last batch that it has taken.
     offered: u64,
     is_being_offered: bool,
@@ -55,20 +55,8 @@ struct Peer {
 /// A call that has ended.
 struct Call {
     edge: EdgeId,
-    has_set: Option<bool>,
     /// The last batch that the edge has, if this was an offer.
     offered: Option<u64>,
-}
-
-#[derive(Clone, Copy)]
-enum Reply {
-    /// The edge keeps what it was offered, but for any record from before this second.
-    Set {
-        keeps_from: u32,
-    },
-    /// It runs 0.6.
-    NoSet,
-    Failed,
 }
 
 /// Runs for as long as the edge does.
@@ -90,8 +78,10 @@ pub(crate) async fn share(fleet: Fleet, stats: Arc<Stats>) {
         if status.current {
             sharer.stats.finished().advance(elapsed.min(LONGEST_STEP));
         }
-        sharer.stats.set_has_old_edges(status.format < Format::V0_7);
-        sharer.note_ended_calls(&status);
+        if status.caught_up {
+            sharer.stats.set_has_old_edges(now(), status.format < Format::V0_7);
+        }
+        sharer.note_ended_calls();
         sharer.take_batch(&status);
         (0..OFFERS_AT_ONCE).for_each(|_| sharer.offer(&status.reachable));
         sharer.ask(&status.reachable);
@@ -100,30 +90,20 @@ pub(crate) async fn share(fleet: Fleet, stats: Arc<Stats>) {
 }
 
 impl Sharer {
-    fn note_ended_calls(&mut self, status: &FleetStatus) {
+    fn note_ended_calls(&mut self) {
         while let Some(call) = self.calls.try_join_next() {
-            let Call { edge, has_set, offered } = call.expect("no call panics");
+            let Call { edge, offered } = call.expect("no call panics");
             let peer = self.peers.entry(edge).or_default();
-            peer.has_set = has_set.or(peer.has_set);
             match offered {
                 Some(offered) => (peer.offered, peer.is_being_offered) = (offered, false),
-                None => self.ask_at = Some(Instant::now() + ASK_EVERY),
+                None => (peer.was_asked, self.ask_at) = (true, Some(Instant::now() + ASK_EVERY)),
             }
-        }
-        // One that is away may be being upgraded.
-        for (_, peer) in self.peers.iter_mut().filter(|(edge, _)| !status.reachable.contains(edge))
-        {
-            peer.has_set.take_if(|has_set| !*has_set);
         }
     }
 
     fn take_batch(&mut self, status: &FleetStatus) {
         let batch = self.stats.take_batch(now());
-        let is_only_set = match status.reachable.is_empty() {
-            true => status.voters == [status.edge],
-            false => status.reachable.iter().all(|edge| self.has_set(*edge) == Some(false)),
-        };
-        if is_only_set {
+        if status.reachable.is_empty() && status.voters == [status.edge] {
             self.stats.note_kept(now(), batch.number);
         }
         while self.recent.pop_front_if(|(taken, _)| taken.elapsed() > KEPT_WITHIN).is_some() {}
@@ -137,7 +117,7 @@ impl Sharer {
         let Some((_, latest)) = self.recent.back() else { return };
         let lacks_any = |edge: &EdgeId| {
             let peer = self.peers.get(edge).copied().unwrap_or_default();
-            peer.offered < latest.number && !peer.is_being_offered && peer.has_set != Some(false)
+            peer.offered < latest.number && !peer.is_being_offered
         };
         let lacking = Vec::from_iter(reachable.iter().copied().filter(lacks_any));
         let Some(edge) = next_after(self.last_offered, &lacking) else { return };
@@ -151,53 +131,41 @@ impl Sharer {
         self.calls.spawn(async move {
             for records in records.chunks(RECORDS_IN_AN_OFFER) {
                 let offer = stats.finished().offer(records.to_vec());
-                let reply = call(&fleet, &stats, edge, &offer, ANSWER_WAIT).await;
-                if !matches!(reply, Reply::Set { keeps_from } if records[0].second >= keeps_from) {
-                    return Call { edge, has_set: reply.has_set(), offered: Some(before) };
+                if call(&fleet, &stats, edge, &offer, ANSWER_WAIT).await != Some(true) {
+                    return Call { edge, offered: Some(before) };
                 }
             }
             stats.note_kept(now(), number);
-            Call { edge, has_set: Some(true), offered: Some(number) }
+            Call { edge, offered: Some(number) }
         });
     }
 
+    /// After a start it asks each edge at once, so that it has the fleet's set before it has a record of its own.
     fn ask(&mut self, reachable: &[EdgeId]) {
-        let Some(edge) = next_after(self.last_asked, reachable) else { return };
-        if self.ask_at.take_if(|at| Instant::now() >= *at).is_none() {
+        let is_new = |edge: &EdgeId| self.peers.get(edge).is_none_or(|peer| !peer.was_asked);
+        let new = reachable.iter().copied().find(is_new);
+        let Some(edge) = new.or(next_after(self.last_asked, reachable)) else { return };
+        if self.ask_at.take_if(|at| new.is_some() || Instant::now() >= *at).is_none() {
             return;
         }
         self.last_asked = edge;
         let (fleet, stats) = (self.fleet.clone(), self.stats.clone());
         self.calls.spawn(async move {
             let question = stats.finished().question();
-            let reply = call(&fleet, &stats, edge, &question, QUESTION_WAIT).await;
-            Call { edge, has_set: reply.has_set(), offered: None }
+            call(&fleet, &stats, edge, &question, QUESTION_WAIT).await;
+            Call { edge, offered: None }
         });
     }
-
-    fn has_set(&self, edge: EdgeId) -> Option<bool> {
-        self.peers.get(&edge)?.has_set
-    }
 }
 
-impl Reply {
-    fn has_set(self) -> Option<bool> {
-        match self {
-            Self::Set { .. } => Some(true),
-            Self::NoSet => Some(false),
-            Self::Failed => None,
-        }
-    }
-}
-
-/// Makes an offer or asks a question, and takes in the answer.
+/// Makes an offer or asks a question, and takes in any answer. Returns whether the edge keeps what it was offered.
 async fn call(
     fleet: &Fleet,
     stats: &Stats,
     edge: EdgeId,
     update: &Update,
     patience: Duration,
-) -> Reply {
+) -> Option<bool> {
     let finished = Some(update.to_bytes().into());
     // An edge of 0.6 skips the update, and answers the question with other fields.
     let message = Totals { is_question: true, finished, ..Totals::default() };
@@ -206,12 +174,9 @@ async fn call(
         rpc::send(&mut send, &message).await?;
         rpc::receive_within(&mut receive, LARGEST_ANSWER).await
     };
-    let Ok(Ok(SetUpdate { finished })) = timeout(patience, exchange).await else {
-        return Reply::Failed;
-    };
-    let Some(bytes) = finished else { return Reply::NoSet };
-    let Ok(answer) = Update::from_bytes(&bytes) else { return Reply::Failed };
-    let keeps_from = answer.keeps_from();
+    let SetUpdate { finished } = timeout(patience, exchange).await.ok()?.ok()?;
+    let answer = Update::from_bytes(&finished?).ok()?;
+    let is_kept = answer.keeps(update);
     stats.finished().merge(answer);
-    Reply::Set { keeps_from }
+    Some(is_kept)
 }

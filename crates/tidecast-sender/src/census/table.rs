@@ -7,7 +7,7 @@ use tidecast_wire::ids::Name;
 use tidecast_wire::network_map::NetworkMap;
 
 use super::crowd::Crowd;
-use super::histogram::LINK_DIGITS;
+use super::histogram::{LINK_DIGITS, TITLE_DIGITS};
 use crate::base::lock::lock;
 
 /// The crowds of one edge, since it started.
@@ -58,6 +58,12 @@ impl Census {
     pub(crate) fn count_time(&self, link: &Name, seconds: u64) {
         let crowd = lock(&self.links).named(link);
         lock(&crowd).seconds_taken.insert(seconds, LINK_DIGITS);
+    }
+
+    /// The same for its title, if the fleet's set will not have it.
+    pub(crate) fn count_time_of_title(&self, title: &Name, seconds: u64) {
+        let crowd = lock(&self.titles).named(title);
+        lock(&crowd).seconds_taken.insert(seconds, TITLE_DIGITS);
     }
 
     /// The consoles below each link of a map, in its order.

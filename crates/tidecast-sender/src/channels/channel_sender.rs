@@ -347,7 +347,7 @@ impl ChannelSender {
                 shared.stats.outcome_counter().ask(now, self.peers.is_certain(), is_listed);
             items.extend(departed.chunks(ASKED_AT_ONCE).map(|it| Item::Departed(it.into())));
             let unclaimed = shared.stats.outcome_counter().take_unclaimed();
-            unclaimed.into_iter().for_each(|record| shared.stats.intake().push(record));
+            unclaimed.into_iter().for_each(|record| shared.stats.count_checked(record));
         }
         demand.titles.retain(|title, demand| {
             if let Some(title_state) = self.title_states.get_mut(title) {

@@ -6,6 +6,7 @@
 
 mod credits;
 mod intake;
+mod lineage;
 mod record;
 mod set;
 mod sums;

@@ -1,306 +1,146 @@
 //! The fleet's finished downloads, as one edge has them.
 //!
-//! A repeat follows its report within seconds, so only the latest records are kept. Older ones are added to a
-//! *checkpoint*, which has only their sums. These rules keep a download from being counted twice:
-//!
-//! - No record is taken from before the checkpoint's `horizon`, since the sums may have it.
-//! - The checkpoint names its latest IDs, and every one of which a later record is kept.
-//! - A set that has been behind adds nothing to its checkpoint until it has had time to hear of every repeat.
-//! - A checkpoint is taken whole or not at all. Of two, the one with more downloads stands.
-//!
-//! The set has a clock of its own, which runs only while its edge is in touch with a majority, and moves up to any
-//! later one that it hears. So edges that return from an outage have a minute to compare their records, and a wrong
-//! time of day changes nothing.
+//! They are nearly always in one [`Lineage`], which an edge with a new disk takes from the others. But edges that all
+//! have new disks begin another, since they can't tell that any went before. When an old disk returns, the set has
+//! both, and adds them up.
 
-use std::collections::hash_map::Entry;
-use std::collections::{BTreeMap, HashMap, HashSet};
-use std::sync::Arc;
+use std::borrow::Cow;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use minicbor::{Decode, Encode};
 
-use super::record::{FinishedId, Place, Record};
+use super::lineage::{Lineage, News};
+use super::record::Record;
 use super::sums::Sums;
 
-/// The seconds for which a record is kept, so that every edge gets it.
-const KEPT_SECONDS: u32 = 60;
-/// The horizon moves by so many seconds at a time, so that edges have the same.
-const STEP_SECONDS: u32 = 20;
-/// The seconds before its horizon whose IDs a checkpoint names. A console repeats its report for 8.
-const NAMED_SECONDS: u32 = 20;
-/// Beyond so many records, the oldest go into the checkpoint early. It names at most as many IDs.
-const MOST_RECORDS: usize = 300_000;
-/// Sets that both have some of the latest seconds don't compare them, since
-/// records are still on their way.
-const UNSETTLED_SECONDS: u32 = 2;
-/// A set whose clock is put forward by more than this has been out of touch.
-const LONGEST_LAG: Duration = Duration::from_secs(5);
-/// An answer takes no further second once it has so many records.
-const RECORDS_IN_AN_ANSWER: usize = 20_000;
-
 /// A set of finished downloads that can be merged with any other.
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub struct FinishedSet {
-    clock: Duration,
-    /// The second since which it has kept up with the other sets' clocks.
-    in_touch_since: u32,
-    checkpoint: Checkpoint,
-    seconds: BTreeMap<u32, Second>,
-    /// How often each ID is in `seconds` and the checkpoint.
-    copies: HashMap<FinishedId, u32>,
-    places: HashSet<Arc<Place>>,
-    sums: Sums,
-    /// The records that [`Self::take_unsaved`] has yet to give, unless it must give everything.
-    unsaved: Option<Vec<Record>>,
+    /// By their random names. New records go to the last, and one with no download stays only while it is alone.
+    lineages: BTreeMap<u64, Lineage>,
 }
 
 /// What one set tells another, or its disk.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode)]
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 #[cbor(map)]
 pub struct Update {
     #[n(0)]
-    clock: Duration,
-    #[n(1)]
-    horizon: u32,
-    #[n(2)]
-    checkpoint: Option<Checkpoint>,
-    #[n(3)]
-    records: Vec<Record>,
-    /// Asks for whatever the sender lacks.
-    #[n(4)]
-    digest: Option<Digest>,
+    lineages: BTreeMap<u64, News>,
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode)]
-#[cbor(map)]
-struct Checkpoint {
-    /// It stands for the records from before this second.
-    #[n(0)]
-    horizon: u32,
-    #[n(1)]
-    sums: Sums,
-    /// Some of their IDs, each with its second, in the order in which they were added.
-    #[n(2)]
-    named: Vec<(u32, FinishedId)>,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
-#[cbor(map)]
-struct Digest {
-    /// The downloads in the checkpoint.
-    #[n(0)]
-    downloads: u64,
-    #[n(1)]
-    checksums: BTreeMap<u32, u64>,
-}
-
-/// The records of one second.
-#[derive(Debug, Default)]
-struct Second {
-    /// By their IDs and repeats.
-    records: BTreeMap<(FinishedId, u8), Record>,
-    checksum: u64,
+impl Default for FinishedSet {
+    fn default() -> Self {
+        Self { lineages: [(rand::random(), Lineage::default())].into() }
+    }
 }
 
 impl FinishedSet {
     /// What its downloads add up to.
-    pub fn sums(&self) -> &Sums {
-        &self.sums
+    pub fn sums(&self) -> Cow<'_, Sums> {
+        let mut all = self.lineages.values().map(Lineage::sums);
+        let mut sums = Cow::Borrowed(all.next().expect("a set has a lineage"));
+        all.for_each(|more| sums.to_mut().add_all(more));
+        sums
     }
 
-    /// Lets time pass, and adds the records that are then old to the checkpoint.
+    /// Lets time pass, after which only the sums of old records are kept.
     pub fn advance(&mut self, elapsed: Duration) {
-        self.clock = self.clock.saturating_add(elapsed);
-        let old = self.second().saturating_sub(KEPT_SECONDS);
-        if old >= self.in_touch_since {
-            self.move_horizon(old - old % STEP_SECONDS);
-        }
+        self.lineages.values_mut().for_each(|lineage| lineage.advance(elapsed));
     }
 
     /// Adds records that this edge has made, and sets their time.
     pub fn insert_new(&mut self, records: &mut [Record]) {
         for record in records {
-            record.second = self.second().max(self.checkpoint.horizon);
-            self.insert(record.clone());
+            let name = self.lineage_of(record);
+            self.lineages.entry(name).or_default().insert_new(record);
         }
-        self.shed();
+        self.lineages.values_mut().for_each(Lineage::shed);
     }
 
-    /// Tells another set of some records.
+    /// Tells another set of some of its records.
     pub fn offer(&self, records: Vec<Record>) -> Update {
-        Update { clock: self.clock, horizon: self.checkpoint.horizon, records, ..Update::default() }
+        let mut sorted = BTreeMap::<_, Vec<_>>::new();
+        records.into_iter().for_each(|it| sorted.entry(self.lineage_of(&it)).or_default().push(it));
+        self.update(|name, lineage| lineage.offer(sorted.remove(&name).unwrap_or_default()))
     }
 
     /// Asks another set for what this one lacks.
     pub fn question(&self) -> Update {
-        let checksums = self.seconds.iter().map(|(second, it)| (*second, it.checksum)).collect();
-        let digest = Digest { downloads: self.checkpoint.sums.downloads, checksums };
-        Update { digest: Some(digest), ..self.offer(Vec::new()) }
+        self.update(|_, lineage| lineage.question())
     }
 
-    /// Takes in an offer or a question, and returns the answer.
-    pub fn answer(&mut self, mut update: Update) -> Update {
-        let (digest, their_horizon) = (update.digest.take(), update.horizon);
-        self.merge(update);
+    /// Takes in an offer or a question, and returns the answer. That names any lineage which the other lacks, so
+    /// that its next question can ask for it.
+    pub fn answer(&mut self, update: Update) -> Update {
         let mut answer = self.offer(Vec::new());
-        let Some(Digest { downloads, checksums }) = digest else { return answer };
-        if self.checkpoint.rank() > (downloads, their_horizon) {
-            answer.checkpoint = Some(self.checkpoint.clone());
+        for (name, news) in update.lineages {
+            answer.lineages.insert(name, self.lineages.entry(name).or_default().answer(news));
         }
-        let settled = self.second().saturating_sub(UNSETTLED_SECONDS);
-        for (second, own) in &self.seconds {
-            let is_wanted = answer.checkpoint.is_some() || *second >= their_horizon;
-            let differs = checksums
-                .get(second)
-                .is_none_or(|theirs| *theirs != own.checksum && *second < settled);
-            if is_wanted && differs && answer.records.len() < RECORDS_IN_AN_ANSWER {
-                answer.records.extend(own.records.values().cloned());
-            }
-        }
+        self.drop_empty_lineages();
         answer
     }
 
     /// Takes in an answer, or what was saved.
     pub fn merge(&mut self, update: Update) {
-        let lag = update.clock.saturating_sub(self.clock);
-        self.clock += lag;
-        if lag > LONGEST_LAG {
-            self.in_touch_since = self.second();
+        for (name, news) in update.lineages {
+            self.lineages.entry(name).or_default().merge(news);
         }
-        if let Some(theirs) = update.checkpoint.filter(|it| it.rank() > self.checkpoint.rank()) {
-            self.adopt(theirs);
-        }
-        update.records.into_iter().for_each(|record| self.insert(record));
-        self.shed();
+        self.drop_empty_lineages();
     }
 
     /// What has changed since the last call. One that [is whole](Update::is_whole) replaces all before it.
     pub fn take_unsaved(&mut self) -> Option<Update> {
-        match self.unsaved.replace(Vec::new()) {
-            Some(records) if records.is_empty() => None,
-            Some(records) => Some(self.offer(records)),
-            None => {
-                let records =
-                    self.seconds.values().flat_map(|it| it.records.values()).cloned().collect();
-                let checkpoint = Some(self.checkpoint.clone());
-                Some(Update { checkpoint, ..self.offer(records) })
-            }
+        if self.lineages.values().any(Lineage::needs_saving_whole) {
+            self.forget_saved();
         }
+        let unsaved =
+            self.lineages.iter_mut().filter_map(|(name, it)| Some((*name, it.take_unsaved()?)));
+        Some(Update { lineages: unsaved.collect() }).filter(|it| !it.lineages.is_empty())
     }
 
     /// Has the next call of [`Self::take_unsaved`] give everything.
     pub fn forget_saved(&mut self) {
-        self.unsaved = None;
+        self.lineages.values_mut().for_each(Lineage::forget_saved);
     }
 
     /// Whether it has this record, and knows of no other report of that download.
     pub(super) fn has_only(&self, record: &Record) -> bool {
-        record.second >= self.checkpoint.horizon && self.copies.get(&record.id) == Some(&1)
+        self.lineages[&self.lineage_of(record)].has_only(record)
     }
 
-    fn second(&self) -> u32 {
-        second_of(self.clock)
+    /// The one that has a download already, or else the last.
+    fn lineage_of(&self, record: &Record) -> u64 {
+        let holder = self.lineages.iter().find(|(_, lineage)| lineage.has(record.id));
+        *holder.or(self.lineages.last_key_value()).expect("a set has a lineage").0
     }
 
-    fn insert(&mut self, mut record: Record) {
-        if record.second < self.checkpoint.horizon {
-            return;
+    fn update(&self, mut news: impl FnMut(u64, &Lineage) -> News) -> Update {
+        Update {
+            lineages: self.lineages.iter().map(|(name, it)| (*name, news(*name, it))).collect(),
         }
-        let second = self.seconds.entry(record.second).or_default();
-        let key = (record.id, record.repeats);
-        if second.records.contains_key(&key) {
-            return;
-        }
-        match self.places.get(&record.place) {
-            Some(place) => record.place = place.clone(),
-            None => _ = self.places.insert(record.place.clone()),
-        }
-        let copies = self.copies.entry(record.id).or_default();
-        *copies += 1;
-        if *copies == 1 {
-            self.sums.add(&record);
-        }
-        second.checksum =
-            second.checksum.wrapping_add(record.id.0.rotate_left(record.repeats.into()));
-        self.unsaved.iter_mut().for_each(|unsaved| unsaved.push(record.clone()));
-        second.records.insert(key, record);
     }
 
-    /// Keeps to the limit on records. It frees a quarter of them at a time, since each move is saved in full.
-    fn shed(&mut self) {
-        let mut records: usize = self.seconds.values().map(|it| it.records.len()).sum();
-        if records <= MOST_RECORDS {
-            return;
-        }
-        let last_to_go = self.seconds.iter().find(|(_, second)| {
-            records -= second.records.len();
-            records <= MOST_RECORDS / 4 * 3
+    fn drop_empty_lineages(&mut self) {
+        let has_any_in_use = self.lineages.values().any(Lineage::is_in_use);
+        let last = self.lineages.last_key_value().map(|(name, _)| *name);
+        self.lineages.retain(|name, lineage| match has_any_in_use {
+            true => lineage.is_in_use(),
+            false => Some(*name) == last,
         });
-        let (last_to_go, _) = last_to_go.expect("no record is left after the last second");
-        self.move_horizon(last_to_go.saturating_add(1));
-    }
-
-    /// Adds the records from before `horizon` to the checkpoint, if there are any.
-    fn move_horizon(&mut self, horizon: u32) {
-        if self.seconds.range(..horizon).next().is_none() {
-            return;
-        }
-        let kept = self.seconds.split_off(&horizon);
-        let old = std::mem::replace(&mut self.seconds, kept);
-        let checkpoint = &mut self.checkpoint;
-        let mut summed = HashSet::<_>::from_iter(checkpoint.named.iter().map(|(_, id)| *id));
-        for record in old.into_values().flat_map(|second| second.records.into_values()) {
-            if summed.insert(record.id) {
-                checkpoint.sums.add(&record);
-                // An edge whose clock was behind may have made it a moment ago.
-                let is_overdue = record.second.saturating_add(STEP_SECONDS) < horizon;
-                checkpoint
-                    .named
-                    .push((if is_overdue { horizon } else { record.second }, record.id));
-            } else {
-                self.copies.entry(record.id).and_modify(|copies| *copies -= 1);
-            }
-        }
-        let mut excess = checkpoint.named.len().saturating_sub(MOST_RECORDS);
-        checkpoint.named.retain(|(second, id)| {
-            let is_old = excess > 0 || second.saturating_add(NAMED_SECONDS) < horizon;
-            match self.copies.entry(*id) {
-                Entry::Occupied(copies) if is_old && *copies.get() == 1 => {
-                    copies.remove();
-                    excess = excess.saturating_sub(1);
-                    false
-                }
-                _ => true,
-            }
-        });
-        checkpoint.horizon = horizon;
-        self.copies.shrink_to_fit();
-        self.places.retain(|place| Arc::strong_count(place) > 1);
-        self.forget_saved();
-    }
-
-    fn adopt(&mut self, checkpoint: Checkpoint) {
-        let seconds = std::mem::take(&mut self.seconds);
-        self.copies = checkpoint.named.iter().map(|(_, id)| (*id, 1)).collect();
-        self.sums = checkpoint.sums.clone();
-        self.checkpoint = checkpoint;
-        self.forget_saved();
-        seconds
-            .into_values()
-            .flat_map(|it| it.records.into_values())
-            .for_each(|record| self.insert(record));
     }
 }
 
 impl Update {
-    /// Whether it has a checkpoint.
+    /// Whether it has all of a set.
     pub fn is_whole(&self) -> bool {
-        self.checkpoint.is_some()
+        self.lineages.values().any(News::is_whole)
     }
 
-    /// The first second whose records its sender is sure to pass on. An older one may not reach every edge in time.
-    pub fn keeps_from(&self) -> u32 {
-        self.horizon.max(second_of(self.clock).saturating_sub(STEP_SECONDS))
+    /// Whether the set that gave this answer is sure to pass on the records of the `offer`.
+    pub fn keeps(&self, offer: &Self) -> bool {
+        let keeps = |(name, offer)| self.lineages.get(name).is_some_and(|it| it.keeps(offer));
+        offer.lineages.iter().all(keeps)
     }
 
     /// Its bytes.
@@ -312,15 +152,4 @@ impl Update {
     pub fn from_bytes(bytes: &[u8]) -> Result<Self, minicbor::decode::Error> {
         minicbor::decode(bytes)
     }
-}
-
-impl Checkpoint {
-    /// Downloads come first, so that an edge with a new disk can't replace the fleet's sums with its own.
-    fn rank(&self) -> (u64, u32) {
-        (self.sums.downloads, self.horizon)
-    }
-}
-
-fn second_of(clock: Duration) -> u32 {
-    clock.as_secs().try_into().unwrap_or(u32::MAX)
 }

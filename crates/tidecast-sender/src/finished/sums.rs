@@ -37,7 +37,7 @@ pub struct TitleSums {
 }
 
 impl Sums {
-    pub(super) fn add(&mut self, record: &Record) {
+    pub(crate) fn add(&mut self, record: &Record) {
         self.downloads = self.downloads.saturating_add(1);
         change(&mut self.titles, &record.place.title, |title| {
             title.seconds_taken.insert(record.seconds_taken.into(), TITLE_DIGITS);
@@ -45,6 +45,19 @@ impl Sums {
         });
         for link in &record.place.links {
             change(&mut self.links, link, |downloads| *downloads = downloads.saturating_add(1));
+        }
+    }
+
+    pub(super) fn add_all(&mut self, more: &Self) {
+        self.downloads = self.downloads.saturating_add(more.downloads);
+        for (name, more) in &more.titles {
+            change(&mut self.titles, name, |title| {
+                title.seconds_taken.add(&more.seconds_taken);
+                title.bytes.combine(more.bytes, u64::saturating_add);
+            });
+        }
+        for (name, more) in &more.links {
+            change(&mut self.links, name, |downloads| *downloads = downloads.saturating_add(*more));
         }
     }
 }

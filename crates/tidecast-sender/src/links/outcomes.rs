@@ -5,7 +5,7 @@
 //! again. The download counts as failed only while none says that it has.
 //!
 //! An edge of 0.6 counts its finished downloads outside the fleet's [set](crate::finished). While one may be running,
-//! edges ask in the same way whether it has counted a report that a console repeats.
+//! so do the others, and each asks in the same way whether another has counted a report that a console repeats.
 
 use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::sync::Arc;
@@ -19,7 +19,7 @@ use tidecast_wire::time::Time;
 use tidecast_wire::title_id::TitleId;
 use twox_hash::XxHash3_64;
 
-use crate::finished::Record;
+use crate::finished::{Place, Record};
 
 /// The downloads that fit in a heartbeat.
 pub(crate) const ASKED_AT_ONCE: usize = 60;
@@ -94,7 +94,7 @@ struct SavedFailure {
 /// Works out an edge's [`Outcomes`].
 #[derive(Debug, Default)]
 pub(crate) struct OutcomeCounter {
-    /// Those from before the edge last started.
+    /// Those from before the edge last started, and any that have finished outside the set.
     pub earlier: Outcomes,
     /// Those since, but for those that may yet be taken back. These counts only rise.
     pub settled: Outcomes,
@@ -180,6 +180,13 @@ impl OutcomeCounter {
             self.repeats.insert(previous, (record, 0));
         }
         None
+    }
+
+    /// Counts a finished download as 0.6 does.
+    pub fn count_finished(&mut self, place: &Place) {
+        let completed = place.links.iter().map(|link| (link.clone(), 1)).collect();
+        let titles = [(place.title.clone(), 1)].into();
+        self.earlier.add(Outcomes { titles, completed, ..Outcomes::default() });
     }
 
     /// The repeated reports that no other edge has claimed.

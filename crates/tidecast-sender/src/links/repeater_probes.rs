@@ -42,13 +42,14 @@ pub struct ListedRepeater {
 }
 
 impl RepeaterProbes {
-    /// Takes up a map's repeaters, and keeps what it knows of those that stay.
-    pub fn follow(&mut self, map: &NetworkMap) {
+    /// Takes up those of a map's repeaters that the edge `can_probe`, and keeps what it knows of any that stay.
+    pub fn follow(&mut self, map: &NetworkMap, can_probe: impl Fn(SocketAddr) -> bool) {
         if self.map.replace(map.digest()) == Some(map.digest()) {
             return;
         }
         self.repeaters.values_mut().for_each(|repeater| repeater.links.clear());
-        for (link, address) in map.indices().flat_map(|link| map.repeaters_at(link)) {
+        let listed = map.indices().flat_map(|link| map.repeaters_at(link));
+        for (link, address) in listed.filter(|(_, address)| can_probe(*address)) {
             self.repeaters.entry(*address).or_default().links.push(map.link(*link).name.clone());
         }
         self.repeaters.retain(|_, repeater| !repeater.links.is_empty());
@@ -109,7 +110,7 @@ mod tests {
         let (mut probes, dead) = (RepeaterProbes::default(), address(MAX_REPEATERS - 1));
         for tenth in 0..600 {
             let now = Time(Duration::from_millis(100 * tenth));
-            probes.follow(&map);
+            probes.follow(&map, |_| true);
             for (to, unanswered) in probes.take_due(now, 256) {
                 let is_lost = to == address(0) && unanswered < 5;
                 let is_dead = to == dead && (200..400).contains(&tenth);

@@ -1,7 +1,7 @@
 //! Passes an edge's finished downloads from its shards to its set, and to whoever copies that to the other edges.
 
 use std::sync::MutexGuard;
-use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use tidecast_wire::time::Time;
 
@@ -9,6 +9,9 @@ use super::Stats;
 use crate::base::lock::lock;
 use crate::finished::{Batch, FinishedSet, Intake, Record, Sums};
 use crate::links::DownloadId;
+
+/// How long after the last edge of 0.6 has gone a repeat can still follow a report that was counted outside the set.
+const OLD_REPEATS: Duration = Duration::from_secs(15);
 
 impl Stats {
     /// The whole fleet's finished downloads, as far as this edge has heard.
@@ -40,9 +43,12 @@ impl Stats {
         lock(&self.credits).sums.clone()
     }
 
-    /// Says whether any edge may run 0.6, which counts its finished downloads outside the set.
-    pub fn set_has_old_edges(&self, has_any: bool) {
-        self.has_old_edges.store(has_any, Relaxed);
+    /// Says whether any edge may run 0.6. Such a one keeps a copy of this edge's totals, and none of its set. So until
+    /// the last has gone, finished downloads count in those totals.
+    pub fn set_has_old_edges(&self, now: Time, has_any: bool) {
+        let mut old_edges = lock(&self.old_edges);
+        *old_edges =
+            if has_any { Some((now, true)) } else { old_edges.map(|(last, _)| (last, false)) };
     }
 
     /// Takes in the reports that an edge of 0.6 has counted, so that this one can answer for it.
@@ -58,11 +64,25 @@ impl Stats {
         record: Record,
         (report, previous): (DownloadId, Option<DownloadId>),
     ) {
-        let record = match self.has_old_edges.load(Relaxed) {
+        let may_be_outside = lock(&self.old_edges)
+            .is_some_and(|(last, has_any)| has_any || now - last < OLD_REPEATS);
+        let record = match may_be_outside {
             true => self.outcome_counter().check_with_old_edges(now, record, report, previous),
             false => Some(record),
         };
-        record.into_iter().for_each(|record| self.intake().push(record));
+        record.into_iter().for_each(|record| self.count_checked(record));
+    }
+
+    /// Counts a download that no edge has counted outside the set.
+    pub(crate) fn count_checked(&self, record: Record) {
+        let has_old_edges = lock(&self.old_edges).is_some_and(|(_, has_any)| has_any);
+        if !has_old_edges {
+            return self.intake().push(record);
+        }
+        self.outcome_counter().count_finished(&record.place);
+        self.census.count_time_of_title(&record.place.title, record.seconds_taken.into());
+        lock(&self.credits).sums.add(&record);
+        self.count_times(&[record]);
     }
 
     pub(crate) fn intake(&self) -> MutexGuard<'_, Intake> {

@@ -19,7 +19,7 @@ const LAST: u64 = 8;
 /// Three edges whose finished downloads are copied.
 fn fleet() -> Fleet {
     let mut fleet = Fleet::new(3, 3);
-    (0..3).for_each(|edge| _ = take(&mut fleet, edge));
+    level(&mut fleet);
     fleet
 }
 
@@ -84,7 +84,7 @@ fn level(fleet: &mut Fleet) -> Sums {
         let answer = all[other].finished().answer(question);
         all[asker].finished().merge(answer);
     }
-    let [sums, others @ ..] = all.map(|stats| stats.finished().sums().clone());
+    let [sums, others @ ..] = all.map(|stats| stats.finished().sums().into_owned());
     assert_eq!(others, [sums.clone(), sums.clone()]);
     sums
 }
@@ -250,14 +250,16 @@ fn a_repeat_does_not_count_if_an_edge_of_0_6_has_counted_the_report() {
     let report_of_old: DownloadId = minicbor::decode(&minicbor::to_vec([hash]).unwrap()).unwrap();
     for holder in [None, Some(1), Some(2)] {
         let mut fleet = fleet();
-        fleet.edge(1).stats.set_has_old_edges(true);
+        let edge = fleet.edge(1);
+        edge.stats.set_has_old_edges(edge.now, true);
         if let Some(holder) = holder.map(|it| fleet.edge(it)) {
             holder.stats.note_old_completions(holder.now, &[report_of_old]);
         }
         come(&mut fleet, 1, moved_as_of_old(LAST));
         report(&mut fleet, 1, LAST);
         fleet.run(3000);
-        assert_eq!(level(&mut fleet).downloads, u64::from(holder.is_none()), "{holder:?}");
+        let own = fleet.edge(1).stats.outcomes().titles.into_values().sum::<u64>();
+        assert_eq!((own, level(&mut fleet).downloads), (holder.is_none().into(), 0), "{holder:?}");
     }
 }
 
