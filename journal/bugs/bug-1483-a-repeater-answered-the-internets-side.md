@@ -5,7 +5,7 @@
 **Cause.** With no `--serve`, it answered the subnets of every interface but `--upstream`. Where multicast comes on a VLAN of its own, the line to the Internet is one of those.
 
 **Fix.** It also leaves out any interface that has a route to the Internet, a public or carrier-shared IPv4 address, or only link-local addresses.
-The route alone was not enough: an address can come before its route, Linux's `/proc` shows only the main IPv4 table, and the port under PPPoE has no route. A list of private ranges alone would serve a line behind another router's NAT, and no home with only IPv6.
+The route alone was not enough: an address can come before its route, and the port under PPPoE has no route. A list of private ranges alone would serve a line behind another router's NAT, and no home with only IPv6.
 
 A home whose own network has public IPv4 addresses now needs `--serve`. The log says whom the repeater serves.
 

@@ -41,6 +41,12 @@ class Crowd:
             thread.join()
 
 
+def cut_off(host, others):
+    drops = f"ip saddr {host} ip daddr {others} drop\nip saddr {others} ip daddr {host} drop"
+    rules = f"table ip cut {{\nchain inputs {{\ntype filter hook input priority 0;\n{drops}\n}}\n}}\n"
+    subprocess.run(["nft", "-f", "-"], input=rules, text=True, check=True)
+
+
 def start_fleet(lab, edges):
     lab.init(edges)
     lab.bring_up(*range(edges))

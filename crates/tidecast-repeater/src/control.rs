@@ -125,7 +125,7 @@ impl<'a> Control<'a> {
 
     fn follow_interfaces(&mut self) -> io::Result<()> {
         // It fails when descriptors have run out, and then the last reading stands.
-        let latest = Interfaces::read(&self.options.upstream).ok();
+        let latest = Interfaces::read(self.options).ok();
         if let Some(latest) = latest.filter(|it| Some(it) != self.interfaces.as_ref()) {
             let Options { upstream, serve, port, .. } = self.options;
             if serve.is_empty() {

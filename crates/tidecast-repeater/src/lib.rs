@@ -10,6 +10,7 @@ mod log;
 mod memberships;
 mod metrics;
 mod options;
+mod routes;
 mod worker;
 
 use std::convert::Infallible;
@@ -29,7 +30,7 @@ use crate::worker::Worker;
 /// Serves until the process is ended. It has nothing to save first.
 pub fn run(options: &Options) -> anyhow::Result<Infallible> {
     let Options { upstream, port, .. } = options;
-    let interfaces = Interfaces::read(upstream).context("cannot list the network interfaces")?;
+    let interfaces = Interfaces::read(options).context("cannot list the network interfaces")?;
     interfaces.upstream.with_context(|| format!("no network interface is named {upstream:?}"))?;
     // Each worker has a socket for each flow.
     let files = getrlimit(Resource::Nofile);

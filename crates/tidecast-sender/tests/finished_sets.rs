@@ -142,6 +142,18 @@ fn what_new_disks_have_counted_is_added_to_what_an_old_one_brings_back() {
 }
 
 #[test]
+fn clocks_that_keep_hearing_each_other_run_no_faster() {
+    let (mut sets, tick) = (fleet::<EDGES>(), Duration::from_millis(25));
+    for edge in (0..EDGES).cycle().take(EDGES * 40 * 30) {
+        sets[edge].advance(tick);
+        ask(&mut sets, (edge + 1) % EDGES, edge);
+    }
+    let mut records = [record(1, 0, &place())];
+    sets[0].insert_new(&mut records);
+    assert_eq!(records[0].second, 30);
+}
+
+#[test]
 fn a_flood_is_counted_within_a_bounded_size_and_little_is_left_of_it() {
     let (mut set, place) = (FinishedSet::default(), place());
     let size = |set: &mut FinishedSet| {

@@ -8,18 +8,11 @@ Expected: `status` counts the downloads that exited 0.
 
 import shutil
 import signal
-import subprocess
 import time
 
 from harness import CONTROL, need, sh, verdict
-from harness.counting import Crowd, miscount, start_fleet
+from harness.counting import Crowd, cut_off, miscount, start_fleet
 from harness.lab import Lab
-
-
-def cut_off(host, others):
-    drops = f"ip saddr {host} ip daddr {others} drop\nip saddr {others} ip daddr {host} drop"
-    rules = f"table ip cut {{\nchain inputs {{\ntype filter hook input priority 0;\n{drops}\n}}\n}}\n"
-    subprocess.run(["nft", "-f", "-"], input=rules, text=True, check=True)
 
 
 def case(lab):

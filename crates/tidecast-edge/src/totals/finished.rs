@@ -81,6 +81,7 @@ pub(crate) async fn share(fleet: Fleet, stats: Arc<Stats>) {
         if status.caught_up {
             sharer.stats.set_has_old_edges(now(), status.format < Format::V0_7);
         }
+        sharer.stats.set_lacks_an_edge(status.reachable.len() + 1 < status.sites.len());
         sharer.note_ended_calls();
         sharer.take_batch(&status);
         (0..OFFERS_AT_ONCE).for_each(|_| sharer.offer(&status.reachable));

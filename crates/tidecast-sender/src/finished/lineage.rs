@@ -42,6 +42,8 @@ const RECORDS_IN_AN_ANSWER: usize = 20_000;
 #[derive(Debug, Default)]
 pub(super) struct Lineage {
     clock: Duration,
+    /// How far other clocks have put it forward since time last passed here.
+    gained: Duration,
     /// The second since which it has kept up with the other sets' clocks.
     in_touch_since: u32,
     checkpoint: Checkpoint,
@@ -115,7 +117,9 @@ impl Lineage {
 
     /// Lets time pass, and adds the records that are then old to the checkpoint.
     pub fn advance(&mut self, elapsed: Duration) {
-        self.clock = self.clock.saturating_add(elapsed);
+        // What it has heard meanwhile covers some of the same time. Counted again, that would add up among the edges.
+        let unheard = elapsed.saturating_sub(std::mem::take(&mut self.gained));
+        self.clock = self.clock.saturating_add(unheard);
         let old = self.second().saturating_sub(KEPT_SECONDS);
         if old >= self.in_touch_since {
             self.move_horizon(old - old % STEP_SECONDS);
@@ -178,6 +182,7 @@ impl Lineage {
         self.is_used_elsewhere |= update.is_in_use;
         let lag = update.clock.saturating_sub(self.clock);
         self.clock += lag;
+        self.gained = self.gained.saturating_add(lag);
         if lag > LONGEST_LAG {
             self.in_touch_since = self.second();
         }

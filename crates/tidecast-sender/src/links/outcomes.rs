@@ -27,7 +27,7 @@ pub(crate) const ASKED_AT_ONCE: usize = 60;
 const HEARTBEATS: [usize; 2] = [16, 4];
 /// A download has failed once so many rounds have not found it. That is 3 s at the least.
 const ROUNDS: u32 = 7;
-/// A repeated report counts once so many rounds have not found it at an edge of 0.6.
+/// A repeated report counts once so many rounds in which all edges answer have not found it at any.
 const REPEAT_ROUNDS: u32 = 3;
 /// How long a console can take to come back and be taken out of the count.
 const AWAITED: Duration = Duration::from_mins(10);
@@ -106,8 +106,10 @@ pub(crate) struct OutcomeCounter {
     turns: [VecDeque<(DownloadId, Time)>; 2],
     now: Time,
     /// The repeated reports that an edge of 0.6 may have counted, by its name for their previous tries, each with
-    /// the rounds that it has had.
-    repeats: BTreeMap<DownloadId, (Record, u32)>,
+    /// when it came and the rounds that it has had.
+    repeats: BTreeMap<DownloadId, (Record, Time, u32)>,
+    /// Whether an edge is down or cut off, and so can't say yet what it has counted.
+    pub lacks_an_edge: bool,
 }
 
 #[derive(Debug)]
@@ -177,7 +179,7 @@ impl OutcomeCounter {
             return Some(record);
         };
         if !self.has_begun_since(previous, now - AWAITED) {
-            self.repeats.insert(previous, (record, 0));
+            self.repeats.insert(previous, (record, now, 0));
         }
         None
     }
@@ -191,8 +193,8 @@ impl OutcomeCounter {
 
     /// The repeated reports that no other edge has claimed.
     pub fn take_unclaimed(&mut self) -> Vec<Record> {
-        let unclaimed = self.repeats.extract_if(.., |_, (_, rounds)| *rounds >= REPEAT_ROUNDS);
-        unclaimed.map(|(_, (record, _))| record).collect()
+        let unclaimed = self.repeats.extract_if(.., |_, (.., rounds)| *rounds >= REPEAT_ROUNDS);
+        unclaimed.map(|(_, (record, ..))| record).collect()
     }
 
     /// Notes that a download which `began` here has left unfinished.
@@ -228,8 +230,9 @@ impl OutcomeCounter {
     ) -> Vec<Departed> {
         self.now = now;
         let mut asked = Vec::new();
-        for (id, (_, rounds)) in self.repeats.iter_mut().take(HEARTBEATS[0] * ASKED_AT_ONCE) {
-            *rounds += 1;
+        for (id, (_, came, rounds)) in self.repeats.iter_mut().take(HEARTBEATS[0] * ASKED_AT_ONCE) {
+            let must_wait = self.lacks_an_edge && now - *came < AWAITED;
+            *rounds = if must_wait { 0 } else { *rounds + 1 };
             asked.push(Departed { id: *id, age_ms: AWAITED.as_millis() as u32 });
         }
         for queue in [1, 0].into_iter().filter(|_| in_touch) {

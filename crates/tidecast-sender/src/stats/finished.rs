@@ -51,6 +51,11 @@ impl Stats {
             if has_any { Some((now, true)) } else { old_edges.map(|(last, _)| (last, false)) };
     }
 
+    /// Says whether some edge does not answer. It may have counted a report that is repeated here.
+    pub fn set_lacks_an_edge(&self, lacks_any: bool) {
+        self.outcome_counter().lacks_an_edge = lacks_any;
+    }
+
     /// Takes in the reports that an edge of 0.6 has counted, so that this one can answer for it.
     pub fn note_old_completions(&self, now: Time, reports: &[DownloadId]) {
         let mut counter = self.outcome_counter();

@@ -76,11 +76,13 @@ fn by_default_it_does_not_answer_the_internets_side_though_multicast_comes_by_an
         repeater.wait_to_print("repeating from iptv");
         let (private, ipv6) =
             (("10.0.0.1/24", "10.0.0.2/24"), ("2001:db8::1/64", "2001:db8::2/64"));
-        let cases: [(_, &[&str], _); 8] = [
+        let cases: [(_, &[&str], _); 10] = [
             (private, &[], true),
             (ipv6, &[], true),
             (private, &["default"], false),
             (private, &["0.0.0.0/1", "128.0.0.0/1"], false),
+            (private, &["default table 2"], false),
+            (private, &["default nexthop dev iptv nexthop"], false),
             (ipv6, &["::/0"], false),
             (("198.51.100.1/24", "198.51.100.2/24"), &[], false),
             (("100.64.0.1/24", "100.64.0.2/24"), &[], false),
