@@ -15,8 +15,10 @@ The first guess was that this needed clones. The first half does not: a grant th
 
 **Fix.** The command is told. The edge that names the end of the history also gives the time of day, and the command's stamp carries it. Each entry's appendix has its own time, and that of the oldest command among its grants. A grant undoes a lost ban only if its command began after the ban's entry was made. One time stands for all of an entry's grants, so an old one can make a ban return over a fresh one in the same entry. That errs toward the ban, and costs no memory for each console.
 
+**It must not apply to whole values.** Seed 14200607 showed that. Every lost edit of a branch returns as a restriction, even a move forward, and may carry the winner's own branch as it was. That was harmless while any later edit defeated it. Under the new rule it called off the repeat of its own move, which was confirmed, and left the build with its release time. So a lost branch or map yields to any that has landed since, as before, unless it put off the very move that is coming.
+
 Refusing every grant that began before the group's `Start` would have needed nothing stored. But it fails a long publish across a power cut, and clones can fork with no `Start`.
 
 **What is left.** A time is lacking while the wall clocks disagree, or the command or the history is of 0.6. The grant then wins if its command had seen an entry of the winning history from after the fork, which mends only the first half. If the clocks are set back, the ban wins until they have caught up.
 
-**Test.** Three scripts in `faults/lost_bans.rs` and the seed failed without the fix. A fourth, and `returning-ban-undoes-a-later-grant.py` on real edges, failed with the first fix.
+**Test.** Three scripts in `faults/lost_bans.rs` and the seed failed without the fix. A fourth, and `returning-ban-undoes-a-later-grant.py` on real edges, failed with the first fix. Two more play a move that is repeated after its loss.

@@ -87,3 +87,8 @@ fn no_image_that_was_cut_off_begins_an_epoch_that_a_banned_console_can_open() {
 fn no_older_grant_at_a_clone_undoes_a_ban_that_was_in_force() {
     play(&[5101110011]);
 }
+
+#[test]
+fn no_lost_move_calls_off_the_same_move_in_the_history_that_won() {
+    play(&[14200607]);
+}

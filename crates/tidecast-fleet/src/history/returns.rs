@@ -45,8 +45,14 @@ impl State {
             both.any(|it| self.began_after(by(self.guard.last(&it)), banned))
         };
         let is_listed = |title: &Name| self.catalogue.titles.contains_key(title);
-        let is_granted =
-            |subject: &Subject| self.began_after(self.guard.last(subject).grant, banned);
+        // A lost branch or map is a whole value, which may have been meant to take nothing away. So it yields to any
+        // that has landed since, unless it put off the very move that is coming.
+        let is_whole_value = matches!(restriction, Edit::SetBranch { .. } | Edit::SetNetwork(_));
+        let yields_to_any = is_whole_value && !self.puts_off_coming_move(&restriction);
+        let is_granted = |subject: &Subject| {
+            let slot = self.guard.last(subject).grant;
+            if yields_to_any { slot > banned.slot } else { self.began_after(slot, banned) }
+        };
         let cap = |title: &Name, at: &mut u64| *at = self.due_by_moves(title, banned).min(*at);
         match &mut restriction {
             Edit::Revoke(consoles) => {
@@ -80,6 +86,14 @@ impl State {
             Some(subject) => Err(Rejection::Overtaken(subject.to_string())),
             None => Ok(restriction),
         }
+    }
+
+    fn puts_off_coming_move(&self, edit: &Edit) -> bool {
+        let Edit::SetBranch { name, now, releases, .. } = edit else { return false };
+        let coming = self.catalogue.branches.get(name).and_then(|branch| branch.coming(*now));
+        coming.is_some_and(|next| {
+            releases.iter().any(|(build, at)| *build == next.build && *at > next.at)
+        })
     }
 
     /// When a branch that has been sent to a title's build since a hold comes to it. The hold does not outlast that.
