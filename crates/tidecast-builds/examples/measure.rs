@@ -112,12 +112,12 @@ impl Source for Shelf<'_> {
         unreachable!("the folder has no preload")
     }
 
-    fn is_version_of(
-        &mut self,
-        _: &Part,
-        _: Option<&tidecast_wire::ids::Name>,
-    ) -> Answer<Option<bool>> {
+    fn lineage(&mut self, _: &Part) -> Answer<Option<tidecast_wire::product::Lineage>> {
         Ok(None)
+    }
+
+    fn has_title(&mut self, _: &Part) -> Answer<bool> {
+        unreachable!("it asks for no branch")
     }
 
     fn report(&mut self, _: Stage, _: u64, _: u64) -> Answer {

@@ -107,18 +107,6 @@ impl Fleet<'_> {
         }
     }
 
-    /// Whether the fleet has or had a title, as far as this console may know.
-    fn has_title(&mut self, part: &Part) -> Result<bool> {
-        let download = self.download(part.name(), false);
-        let mut transfer = self.spawn(download, Need::Foreign, Download::look_up)?;
-        match self.collect(&mut transfer) {
-            Err(Error::Download(console::Error::Refused(why))) if is_withheld(why) => {
-                Ok(why == Refusal::Withdrawn)
-            }
-            layout => Ok(layout?.object() == part.object),
-        }
-    }
-
     /// Does nothing for a while that grows with the `repeats` so far, unless the install is cancelled.
     pub fn rest(&mut self, repeats: u32) -> Result<()> {
         let began = Instant::now();
@@ -231,21 +219,22 @@ impl Source for Fleet<'_> {
         Ok(self.index_of(name, Need::Foreign)?.0)
     }
 
-    fn is_version_of(&mut self, installed: &Part, branch: Option<&Name>) -> Result<Option<bool>> {
+    fn lineage(&mut self, installed: &Part) -> Result<Option<Lineage>> {
         let download = self.download(self.options.name.clone(), false);
         let download = download.having_installed(installed.name());
         let mut transfer = self.spawn(download, Need::Essential, Download::look_up)?;
         self.collect(&mut transfer)?;
-        let lineage = transfer.lineage.take();
-        drop(transfer);
-        match lineage {
-            Some(lineage) => Ok(lineage.replaces_installed),
-            // An edge of 0.6 gives no answer. The folder's word that it follows this branch then counts, but only
-            // at a fleet that has its very build, since any fleet may have a branch of that name.
-            None if branch.is_some_and(|it| it.as_str() == self.options.name.whole()) => {
-                Ok(self.has_title(installed)?.then_some(true))
+        Ok(transfer.lineage.take())
+    }
+
+    fn has_title(&mut self, part: &Part) -> Result<bool> {
+        let download = self.download(part.name(), false);
+        let mut transfer = self.spawn(download, Need::Foreign, Download::look_up)?;
+        match self.collect(&mut transfer) {
+            Err(Error::Download(console::Error::Refused(why))) if is_withheld(why) => {
+                Ok(why == Refusal::Withdrawn)
             }
-            None => Ok(None),
+            layout => Ok(layout?.object() == part.object),
         }
     }
 

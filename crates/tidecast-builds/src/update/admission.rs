@@ -6,6 +6,8 @@
 
 use std::rc::Rc;
 
+use tidecast_wire::ids::Name;
+
 use super::recognise::{first_clash, is_likelier, is_there, is_whole};
 use super::source::Stage;
 use super::statement::Statement;
@@ -144,10 +146,7 @@ impl Update<'_> {
         }
         match held.part.clone().or_else(|| self.part_that_gives(held)) {
             Some(part) if part == self.index.full => return Ok(Relation::Version),
-            Some(part)
-                if let Some(is_version) =
-                    self.site.source.is_version_of(&part, held.identity.branch.as_ref())? =>
-            {
+            Some(part) if let Some(is_version) = self.ask_fleet(held, &part)? => {
                 return Ok(by(is_version));
             }
             _ if let Some(relation) = by_products => return Ok(relation),
@@ -156,6 +155,28 @@ impl Update<'_> {
         let is_kin =
             held.family().any(|it| it == self.index.build || self.identity.kin.contains(&it));
         Ok(if is_kin { Relation::Version } else { Relation::Unknown })
+    }
+
+    /// Whether the build that `part` gives is a version, if the fleet knows.
+    fn ask_fleet(&mut self, held: &Statement, part: &Part) -> Result<Option<bool>> {
+        if let Some(lineage) = self.site.source.lineage(part)? {
+            return Ok(lineage.replaces_installed);
+        }
+        // An edge of 0.6 can't say. The folder's word that it follows this branch then counts, but only at a fleet
+        // that has had its very build, since any fleet may have a branch of that name.
+        let asked = self.request.branch.as_ref().map(Name::whole);
+        if asked.is_none() || asked != held.identity.branch.as_ref().map(Name::as_str) {
+            return Ok(None);
+        }
+        // After a rollback, a token for the branch covers only the patch from that build.
+        let ends = (held.id, self.index.build);
+        let patch = self.journal.patches.iter().find(|it| (it.from, it.to) == ends);
+        for title in [part].into_iter().chain(patch.map(|it| &it.part)) {
+            if self.site.source.has_title(title)? {
+                return Ok(Some(true));
+            }
+        }
+        Ok(None)
     }
 
     fn vouched_relation(&mut self, held: &Statement) -> Result<Relation> {

@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use minicbor::{Decode, Encode};
 use tidecast_wire::ids::Name;
+use tidecast_wire::product::Lineage;
 
 use crate::error::Result;
 use crate::index::{Index, Part};
@@ -22,8 +23,10 @@ pub trait Source {
     fn fetch(&mut self, part: &Part, ranges: &[Range<u64>]) -> Result<Vec<Vec<u8>>>;
     /// Fetches another build's index or preview, and waits for no release and no token.
     fn look_up(&mut self, name: &Name) -> Result<Index>;
-    /// Whether the wanted build is a version of the one that has this part, if the fleet knows. That one came by `branch`.
-    fn is_version_of(&mut self, installed: &Part, branch: Option<&Name>) -> Result<Option<bool>>;
+    /// Asks whether the wanted build is a version of the one that has this part. An edge of 0.6 gives no answer.
+    fn lineage(&mut self, installed: &Part) -> Result<Option<Lineage>>;
+    /// Whether the fleet has or had a title, as far as this console may know.
+    fn has_title(&mut self, part: &Part) -> Result<bool>;
     /// Says how many bytes of a stage are done. It fails if the update should end.
     fn report(&mut self, stage: Stage, done: u64, total: u64) -> Result<()>;
     /// Says that a file which differed from the build's is being replaced.

@@ -100,6 +100,23 @@ fn a_product_that_was_given_by_mistake_binds_no_folder_once_it_is_corrected() {
 }
 
 #[test]
+fn at_edges_of_0_6_a_folder_follows_its_own_branch_only_at_a_fleet_that_has_had_its_build() {
+    let [first, second] = &with_one_engine(19);
+    let mut studio = Studio::of_0_6(&[("v0", first), ("v1", second)], 1);
+    let mut elsewhere = Studio::of_0_6(&[("v1", second)], 0);
+    (studio.has_old_edges, elsewhere.has_old_edges) = (true, true);
+    let mut player = installed_by_0_6(&studio, 0);
+    refusal(&mut player, &elsewhere, 0);
+    player.clone().get_exactly(&studio, 1);
+    player.request.branch = "beta".parse().ok();
+    refusal(&mut player, &studio, 1);
+
+    let mut unlucky = installed_by_0_6(&studio, 1);
+    studio.withdraw(1);
+    unlucky.get_exactly(&studio, 0);
+}
+
+#[test]
 fn builds_that_the_studio_has_declared_versions_replace_each_other_though_they_share_nothing() {
     let trees = ["demo", "data/main.pak", "remake"].map(|path| Tree::of(&[(path, 90_000)]));
     let studio =

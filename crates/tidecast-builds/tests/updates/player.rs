@@ -10,6 +10,7 @@ use tidecast_builds::internals::{
 };
 use tidecast_builds::{Error, Index, Part, Replaced, Stage};
 use tidecast_console::{Name, Refusal};
+use tidecast_wire::product::Lineage;
 
 use crate::memory_disk::MemoryDisk;
 use crate::studio::Studio;
@@ -290,8 +291,13 @@ impl<D: Disk> Source for Line<'_, '_, D> {
         Ok(self.studio.indexes[answer.map_err(tidecast_console::Error::Refused)?].clone())
     }
 
-    fn is_version_of(&mut self, installed: &Part, _: Option<&Name>) -> Result<Option<bool>, Error> {
-        Ok(self.studio.versions.get(installed.owner.as_str()).copied())
+    fn lineage(&mut self, installed: &Part) -> Result<Option<Lineage>, Error> {
+        let replaces_installed = self.studio.versions.get(installed.owner.as_str()).copied();
+        Ok((!self.studio.has_old_edges).then_some(Lineage { product: None, replaces_installed }))
+    }
+
+    fn has_title(&mut self, part: &Part) -> Result<bool, Error> {
+        Ok(self.title(part).is_ok())
     }
 
     fn report(&mut self, _: Stage, done: u64, total: u64) -> Result<(), Error> {

@@ -98,8 +98,8 @@ fn a_build_has_no_patch_to_another_product() {
 fn a_branch_vouches_for_the_builds_that_it_has_named_even_after_a_rollback_in_an_outage() {
     let mut fleet = Fleet::new();
     ["bad", "never", "stray"].into_iter().for_each(|build| fleet.publish(build, &[1], None));
-    fleet.set("live", "bad", 0);
     fleet.set("live", "never", SOON);
+    fleet.set("live", "bad", 0);
     assert_eq!(fleet.replaces(part("old", 1)), Some(true));
     // The same name at another fleet.
     assert_eq!(fleet.replaces(part("old", 2)), None);
