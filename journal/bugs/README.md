@@ -596,3 +596,4 @@ Each entry says how a bug showed, what caused it, what was tried and what the fi
 | [1443](bug-1443-threads-started-during-a-download.md) | The C library started threads at any time of a download |
 | [1444](bug-1444-what-a-tester-found-in-kept-pieces.md) | What a tester found in kept pieces and spare names |
 | [1484](bug-1484-counts-with-no-copy.md) | What a tester found in the new counts and probes |
+| [1445](bug-1445-write-during-the-last-sync.md) | A write during the last sync was called verified |

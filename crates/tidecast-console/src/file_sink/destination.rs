@@ -118,14 +118,18 @@ impl Destination {
         Permissions::of(&self.0, &old)?.give_to(file).map_err(naming("can't replace", &self.0))
     }
 
-    /// Gives `partial` this name durably, with the permissions of the file that it replaces.
-    pub fn replace_with(&self, partial: &WorkFile) -> io::Result<()> {
+    /// Gives `partial` the permissions of the file that it replaces, and takes its mark away.
+    pub fn make_final(&self, partial: &WorkFile) -> io::Result<()> {
         self.prepare(partial)?;
         super::ownership::unmark(partial.file());
         if let Some(old) = self.occupant()? {
             Permissions::of(&self.0, &old)?.finish(partial)?;
         }
-        partial.file().sync_all().map_err(naming("can't sync", partial.path()))?;
+        Ok(())
+    }
+
+    /// Gives `partial` this name durably. It must be final and synced.
+    pub fn replace_with(&self, partial: &WorkFile) -> io::Result<()> {
         partial.check_in_place()?;
         fs::rename(partial.path(), &self.0).map_err(naming("can't replace", &self.0))?;
         if !partial.is_at(&self.0) {

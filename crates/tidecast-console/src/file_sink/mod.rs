@@ -380,6 +380,16 @@ impl FileSink {
         let replaced = self.destination.stamp().map_or(0, Stamp::length);
         index_mark::check_may_replace(confirmed.length(), &start, replaced)
             .inspect_err(|_| self.remove_working_files())?;
+        self.destination.make_final(&self.partial)?;
+        // That has moved the change time. The sync can take long, so the last look comes after it.
+        let file = self.partial.file();
+        let last = Stamp::of(file)?;
+        file.sync_all().map_err(naming("can't sync", self.partial.path()))?;
+        let is_unwritten = last.is_written_as(confirmed)
+            && self.watch.vouches(last, Some(Stamp::of(file)?), || is_idle(file));
+        if !is_unwritten {
+            return Err(self.changed(false));
+        }
         self.destination.replace_with(&self.partial)?;
         waiting::remove_leftover(&self.destination);
         (self.state, self.writer) = (State::Finished, None);
