@@ -31,7 +31,7 @@ The old checks by the folder's record and by names in use stay. They are the onl
 
 Edges key a copy by its studio and its layout (`CopyId`), in the store, in requests to peers, in the block cache and in the sender. Admins' titles and all that earlier releases stored are in the *common* copies, whose folders keep their names. So no store is migrated.
 
-A studio's copy is filled only by its upload, or by a peer's copy for the same studio. It is therefore the proof that the studio has the bytes, and the claims, the keyed hash of the whole file and the second read for it are gone. Bytes sent, time, refusals and room no longer depend on what anyone else has sent.
+A studio's copy is filled only by its upload, or by a peer's copy for the same studio, until its title is listed ([bug 1466](bugs/bug-1466-title-was-lost-beside-its-bytes.md)). It is therefore the proof that the studio has the bytes, and the claims, the keyed hash of the whole file and the second read for it are gone. Bytes sent, time, refusals and room no longer depend on what anyone else has sent.
 
 | Question | Answer |
 |---|---|

@@ -597,3 +597,6 @@ Each entry says how a bug showed, what caused it, what was tried and what the fi
 | [1444](bug-1444-what-a-tester-found-in-kept-pieces.md) | What a tester found in kept pieces and spare names |
 | [1484](bug-1484-counts-with-no-copy.md) | What a tester found in the new counts and probes |
 | [1445](bug-1445-write-during-the-last-sync.md) | A write during the last sync was called verified |
+| [1465](bug-1465-title-of-a-reissued-studio-never-returned.md) | The titles of a studio that was issued again never returned |
+| [1466](bug-1466-title-was-lost-beside-its-bytes.md) | A title was lost though an edge had its bytes in another copy |
+| [1467](bug-1467-restored-folder-gave-away-a-studio-of-0-6.md) | A restored folder gave a studio of 0.6's name to a stranger |

@@ -57,6 +57,11 @@ impl Searches {
         }
     }
 
+    /// Whether the last request for an object's blocks found no edge to give any.
+    pub fn is_running(&self, id: &CopyId) -> bool {
+        lock(&self.running).contains_key(id)
+    }
+
     /// Forgets an object's search, as when one of its blocks has arrived.
     pub fn end(&self, id: &CopyId) {
         let mut running = lock(&self.running);

@@ -33,9 +33,12 @@ const PATIENCE: Duration = Duration::from_secs(2);
 struct Request {
     layout: Layout,
     blocks: Range<BlockIndex>,
-    /// Whose copy is meant. No other will do, or a hash would be enough to get another studio's file.
+    /// Whose copy is meant. A hash must not be enough to get another studio's file.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     studio: Option<StudioId>,
+    /// Whether any other will do all the same, as the asker's title is listed and no edge gives its own copy.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    any_copy: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -68,14 +71,31 @@ pub(crate) enum Fetched {
 #[derive(Clone)]
 pub(crate) struct Peers {
     pub fleet: Fleet,
-    pub this_edge: EdgeId,
+    pub store: Store,
 }
 
 impl Peers {
     /// Stores as many of `blocks` as one peer gives.
     pub async fn fetch(&self, object: &Arc<StoredObject>, blocks: Range<BlockIndex>) -> Fetched {
-        let CopyId { studio, layout } = object.id();
-        let request = Request { layout, blocks: blocks.clone(), studio };
+        let id = object.id();
+        // Its publisher has shown that it has the bytes. A restored history may name a copy that the title has left.
+        let any_copy = object.disk.searches.is_running(&id)
+            && self.store.entries().get(&id).is_some_and(|entry| entry.is_listed);
+        let request =
+            Request { layout: id.layout, blocks: blocks.clone(), studio: id.studio, any_copy };
+        let fetched = self.fetch_from_peer(object, request).await;
+        if any_copy
+            && fetched >= Fetched::NoneGives
+            && let Some(other) = self.store.any_copy_with(&id, blocks.start)
+            && transfer::copy(&other, object, blocks).await
+        {
+            return Fetched::Blocks;
+        }
+        fetched
+    }
+
+    async fn fetch_from_peer(&self, object: &Arc<StoredObject>, request: Request) -> Fetched {
+        let blocks = request.blocks.clone();
         // In this order, since an old catalogue may lack the very edge that has the block.
         let knows_every_edge = self.fleet.status().current;
         let edges: Vec<_> = self.fleet.catalogue().borrow().edges.keys().copied().collect();
@@ -85,7 +105,7 @@ impl Peers {
             if answers.values().any(|answer| *answer == Answer::Busy) {
                 return Fetched::Nothing;
             }
-            let mut others = edges.iter().filter(|edge| **edge != self.this_edge);
+            let mut others = edges.iter().filter(|edge| **edge != self.store.0.edge);
             let copy = object.clone();
             let all_lack = knows_every_edge
                 && others.all(|edge| answers.get(edge) == Some(&Answer::Lacks))
@@ -112,7 +132,7 @@ impl Peers {
         mut edges: Vec<EdgeId>,
         answers: &mut BTreeMap<EdgeId, Answer>,
     ) -> Option<(EdgeId, RecvStream)> {
-        edges.retain(|&edge| edge != self.this_edge);
+        edges.retain(|&edge| edge != self.store.0.edge);
         edges.shuffle(&mut rand::rng());
         let ask = |edge| async move { (edge, self.ask(edge, request).await) };
         let (mut asked, mut declined) = (FuturesUnordered::new(), Vec::new());
@@ -139,13 +159,14 @@ impl Peers {
 }
 
 pub(crate) async fn serve(store: &Store, mut send: SendStream, mut receive: RecvStream) {
-    let Ok(Ok(Request { layout, blocks, studio })) =
+    let Ok(Ok(Request { layout, blocks, studio, any_copy })) =
         timeout(PATIENCE, rpc::receive(&mut receive)).await
     else {
         return;
     };
     let id = CopyId { studio, layout };
-    let Some(object) = store.copy(&id) else {
+    let any = any_copy.then(|| store.any_copy_with(&id, blocks.start)).flatten();
+    let Some(object) = any.or_else(|| store.copy(&id)) else {
         // A copy that is on the disk may have failed to open.
         let disk = store.0.disk.clone();
         let is_absent = blocking(move || matches!(disk.folder.has_whole(&id), Ok(false))).await;

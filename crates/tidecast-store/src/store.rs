@@ -10,7 +10,7 @@ use quinn::{RecvStream, SendStream};
 use serde::{Deserialize, Serialize};
 use tidecast_fleet::Fleet;
 use tidecast_trust::EdgeConfig;
-use tidecast_wire::ids::EdgeId;
+use tidecast_wire::ids::{BlockIndex, EdgeId};
 use tidecast_wire::studio::CopyId;
 use tokio::sync::{Notify, Semaphore, watch};
 
@@ -80,6 +80,8 @@ pub(crate) struct Entry {
     /// How many publishes are keeping it.
     pub holds: usize,
     pub retention: Retention,
+    /// Whether a title that is up had it when the upkeep last looked.
+    pub is_listed: bool,
 }
 
 /// What a store has, for `status` and metrics.
@@ -195,6 +197,18 @@ impl Store {
         self.entries().get(id).map(|entry| entry.object.clone())
     }
 
+    /// A copy of an object that has a block, whoever sent it.
+    pub(crate) fn any_copy_with(
+        &self,
+        id: &CopyId,
+        block: BlockIndex,
+    ) -> Option<Arc<StoredObject>> {
+        let entries = self.entries();
+        let alike = entries.iter().filter(|(other, _)| other.layout == id.layout);
+        let mut copies = alike.map(|(_, entry)| &entry.object);
+        copies.find(|copy| block < copy.held_blocks() && !copy.damage.contains(block)).cloned()
+    }
+
     pub(crate) fn entries(&self) -> MutexGuard<'_, HashMap<CopyId, Entry>> {
         lock(&self.0.entries)
     }
@@ -209,7 +223,7 @@ impl Store {
             _ => {
                 let object = Arc::new(StoredObject::open(self.0.disk.clone(), id)?);
                 let retention = Retention::new(object.is_whole());
-                let entry = Entry { object: object.clone(), holds: 0, retention };
+                let entry = Entry { object: object.clone(), holds: 0, retention, is_listed: false };
                 self.entries().insert(*id, entry);
                 object
             }

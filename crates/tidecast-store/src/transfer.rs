@@ -1,4 +1,4 @@
-//! Moves a run of blocks over a stream, each with its proof.
+//! Moves a run of blocks over a stream or between copies, each with its proof.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -74,6 +74,27 @@ pub(crate) async fn receive(
         }
     }
     store(full).await.map(drop)
+}
+
+/// Stores blocks from another copy of the object, up to the first that fails. Returns whether it stored any.
+pub(crate) async fn copy(
+    from: &Arc<StoredObject>,
+    to: &Arc<StoredObject>,
+    blocks: Range<BlockIndex>,
+) -> bool {
+    let mut has_stored = false;
+    for block in blocks.start..blocks.end.min(from.held_blocks()) {
+        let (from, to) = (from.clone(), to.clone());
+        let is_stored = blocking(move || {
+            let read = from.read_in_bulk(block, Vec::new());
+            read.is_ok_and(|proven| to.store(block, &mut [proven.into_buffer()]).is_ok())
+        });
+        if !is_stored.await {
+            break;
+        }
+        has_stored = true;
+    }
+    has_stored
 }
 
 /// Consecutive blocks as they arrived.

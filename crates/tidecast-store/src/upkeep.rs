@@ -28,7 +28,7 @@ const AT_ONCE: usize = 16;
 
 pub(crate) async fn run(store: Store, fleet: Fleet) {
     let mut catalogues = fleet.catalogue();
-    let peers = Peers { fleet: fleet.clone(), this_edge: store.0.edge };
+    let peers = Peers { fleet: fleet.clone(), store: store.clone() };
     let turns = Arc::new([AT_ONCE, AT_ONCE, AT_ONCE, precode::at_once()].map(Semaphore::new));
     let mut upkeep = Upkeep { store, peers, turns, tasks: HashMap::new(), failed: HashMap::new() };
     loop {
@@ -107,6 +107,7 @@ impl Upkeep {
         for (id, entry) in self.store.entries().iter_mut() {
             let listing = needs.listing(id);
             entry.retention.review(listing);
+            entry.is_listed = listing == Listing::Listed;
             if is_spent(entry, needs.verdict(id)) {
                 spent.push(entry.object.clone());
             } else if listing == Listing::Listed || entry.holds > 0 {

@@ -22,6 +22,8 @@ pub struct StudioNames<'a> {
     certificates: Vec<Certificate>,
     /// Those of titles and branches.
     in_use: Vec<Name>,
+    /// The titles that were listed before the history could say which studio sent them.
+    early_titles: Vec<Name>,
     /// Without one, the history can't take a studio just now.
     client: Option<Client>,
 }
@@ -36,14 +38,28 @@ impl<'a> StudioNames<'a> {
             let (titles, branches) = (&state.catalogue.titles, &state.catalogue.branches);
             let in_use = titles.keys().chain(branches.keys()).cloned().collect();
             let studios = state.studios.values().cloned().collect();
-            return Ok(Self { fleet, studios, certificates, in_use, client: None });
+            let before = state.titles_before_studios();
+            let early = titles.iter().filter(|(_, title)| title.number.on_the_wire() < before);
+            let early_titles = early.map(|(name, _)| name.clone()).collect();
+            return Ok(Self { fleet, studios, certificates, in_use, early_titles, client: None });
         }
         client.begin()?;
-        let titles = client.committed_titles(None)?.into_iter().map(|title| title.name);
-        let in_use = titles.chain(client.committed_branches()?.0.into_keys()).collect();
+        let titles = client.committed_titles(None)?;
+        let names = titles.iter().map(|title| title.name.clone());
+        let in_use = names.chain(client.committed_branches()?.0.into_keys()).collect();
         let studios = client.studios()?;
+        let before = if studios.is_some() { client.titles_before_studios()? } else { u32::MAX };
+        let early = titles.into_iter().filter(|title| title.number < Some(before));
+        let early_titles = early.map(|title| title.name).collect();
         let client = studios.is_some().then_some(client);
-        Ok(Self { fleet, studios: studios.unwrap_or_default(), certificates, in_use, client })
+        Ok(Self {
+            fleet,
+            studios: studios.unwrap_or_default(),
+            certificates,
+            in_use,
+            early_titles,
+            client,
+        })
     }
 
     /// The studio that is meant by a name and its folder, if it may have a certificate.
@@ -84,7 +100,11 @@ impl<'a> StudioNames<'a> {
         let in_history = self.studios.iter().find(|studio| studio.name == name).cloned();
         let heard_of = || self.certificates.iter().rev().find_map(if_named);
         let Some(existing) = in_history.or(meant.clone()).or_else(heard_of) else {
-            return Ok(Studio { name: name.into(), id: StudioId(rand::random()) });
+            // An ID would tell it from a forgotten studio that the operator has said it is.
+            return Ok(match no_other_studio {
+                true => Studio::without_id(name),
+                false => Studio { name: name.into(), id: StudioId(rand::random()) },
+            });
         };
         ensure!(
             no_other_studio || meant.as_ref() == Some(&existing),
@@ -144,7 +164,16 @@ impl<'a> StudioNames<'a> {
         if known.contains(studio) {
             return Ok(());
         }
-        for name in self.in_use.iter().filter(|name| !known.iter().any(|it| it.owns(name))) {
+        let is_unowned = |name: &&Name| !known.iter().any(|it| it.owns(name));
+        if let Some(title) = self.early_titles.iter().filter(is_unowned).find(|it| studio.owns(it))
+        {
+            bail!(
+                "it would get {title}, which is from before version 0.7, and a backup or a copy of this folder \
+                 would not know of a studio that published it. Choose another name, or if that title is this \
+                 studio's, add --no-other-studio"
+            );
+        }
+        for name in self.in_use.iter().filter(is_unowned) {
             let mut owners = possible_owners(name);
             if let Some(other) = owners.find(|it| it.name != studio.name && it.overlaps(studio)) {
                 bail!(

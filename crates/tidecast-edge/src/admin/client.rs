@@ -396,7 +396,12 @@ impl Client {
         if reports.all(|report| report.fleet.format < Format::V0_7) {
             return Ok(None);
         }
-        self.ask(Request::Studios {}).map(|Studios { studios }| Some(studios))
+        self.ask(Request::Studios {}).map(|it: Studios| Some(it.studios))
+    }
+
+    /// How many titles a history that has [studios](Self::studios) had listed before it could.
+    pub fn titles_before_studios(&self) -> Result<u32, Error> {
+        self.ask(Request::Studios {}).map(|it: Studios| it.titles_before)
     }
 
     /// Gives a studio its names, which any that it comes `in_place_of` lose.

@@ -399,6 +399,8 @@ pub(super) struct Recognised {
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) struct Studios {
     pub studios: Vec<Studio>,
+    /// How many titles were listed before the history could record studios.
+    pub titles_before: u32,
 }
 
 /// What a publish needs to know before it reads the file.

@@ -138,6 +138,7 @@ impl State {
             title = self.placed_anew(title, groups);
         }
         title.withdrawn |= withdrawn || self.groups_taken(&title).is_some();
+        title.studio.iter().try_for_each(|studio| self.check_returning_studio(studio))?;
         let edit = Edit::Publish(name, title);
         self.check(&edit, &self.catalogue).map(|()| edit)
     }

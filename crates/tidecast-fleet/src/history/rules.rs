@@ -20,6 +20,7 @@ impl State {
         seen: u64,
         served: &Catalogue,
     ) -> Result<Vec<Edit>, Rejection> {
+        self.check_studios(&edit)?;
         let builds = Builds { committed: &self.catalogue, served, state: self };
         let is_newer = |it: &Subject| self.guard.last(it).any > seen;
         let edit = match edit {
@@ -73,7 +74,6 @@ impl State {
             catalogue.titles.get(name).ok_or_else(|| Rejection::UnknownTitle(name.clone()))
         };
         let refuse_if = |is_wrong, rejection| if is_wrong { Err(rejection) } else { Ok(()) };
-        self.check_studios(edit)?;
         match edit {
             Edit::Publish(name, _) => {
                 let whole = name.owner().unwrap_or_else(|| name.clone());

@@ -40,6 +40,8 @@ pub struct State {
     pub(crate) former: Arc<BTreeMap<EdgeId, Former>>,
     /// Those that have been issued or have called since the history could hold them.
     pub studios: Arc<BTreeMap<StudioId, Studio>>,
+    /// How many titles there were by then. Any of those may be from a studio that it lacks.
+    pub(super) titles_before_studios: u32,
     /// Lists of revoked certificates, in PEM.
     pub revoked_certificates: Arc<BTreeSet<String>>,
     /// How many there were with the last that may have shut an edge out.
@@ -118,7 +120,9 @@ impl State {
                     self.miss(verdict, appendix.missed.get(id).copied(), place.slot);
                 }
             }
-            Body::Format(format) => self.format = format,
+            Body::Format(format) => {
+                (self.titles_before_studios, self.format) = (self.titles_before_studios(), format);
+            }
             Body::Reserve(last_epoch) => self.reserved = last_epoch,
             Body::Voters(voters) => self.edit_members(|members| members.voters = voters),
             Body::Joined(edge) => self.edit_members(|members| _ = members.joining.remove(&edge)),
@@ -221,7 +225,7 @@ impl State {
         match edit {
             Edit::Publish(name, title) => {
                 self.catalogue().titles.insert(name.clone(), title.clone().into());
-                title.studio.iter().for_each(|studio| self.add_studio(studio));
+                title.studio.iter().for_each(|studio| self.add_studio_of_title(studio));
             }
             Edit::AddStudio { studio, .. } => self.add_studio(studio),
             Edit::Withdraw(name) => self.edit_title(name, |title| title.withdrawn = true),

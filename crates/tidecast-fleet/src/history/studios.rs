@@ -1,6 +1,7 @@
 //! No two of the history's studios would own one name.
 //!
-//! A studio's title names it, and so adds it too. A title that returns from a lost history thus brings its studio back.
+//! A studio's title names it, and so adds it too. A title that returns from a lost history thus brings its studio back,
+//! in place of any that has been given its names and has published nothing.
 
 use std::sync::Arc;
 
@@ -9,6 +10,7 @@ use tidecast_wire::studio::{Studio, StudioId};
 use super::edit::Edit;
 use super::state::State;
 use crate::error::Rejection;
+use crate::format::Format;
 
 impl State {
     /// Whether it has this studio.
@@ -21,6 +23,28 @@ impl State {
         self.check_studio_in_place_of(studio, &[])
     }
 
+    /// Titles with lower numbers than this were listed while the history could not say which studio sent them.
+    pub fn titles_before_studios(&self) -> u32 {
+        match self.format < Format::V0_7 {
+            true => self.catalogue.titles.len() as u32,
+            false => self.titles_before_studios,
+        }
+    }
+
+    /// Fails if a title of this studio's would return among another studio's, which could then read it.
+    pub(super) fn check_returning_studio(&self, studio: &Studio) -> Result<(), Rejection> {
+        if self.has_by_name(studio) {
+            return Ok(());
+        }
+        self.check_studio_in_place_of(studio, &Vec::from_iter(self.studios.keys().copied()))
+    }
+
+    /// Whether it has a studio that is known by this one's name alone, as the operator has said that there is no other.
+    fn has_by_name(&self, studio: &Studio) -> bool {
+        self.has_studio(&Studio::without_id(&studio.name))
+    }
+
+    /// The edit is as it was asked for, so a title names its publisher.
     pub(super) fn check_studios(&self, edit: &Edit) -> Result<(), Rejection> {
         match edit {
             Edit::Publish(_, title) => title.studio.iter().try_for_each(|it| self.check_studio(it)),
@@ -40,7 +64,8 @@ impl State {
             return Ok(());
         }
         let has_titles = |other: &Studio| {
-            self.catalogue.titles.values().any(|it| it.studio.as_deref() == Some(other))
+            let mut studios = self.catalogue.titles.values().filter_map(|it| it.studio.as_ref());
+            studios.any(|it| it.name == other.name)
         };
         let stays = |other: &Studio| !gone.contains(&other.id) || has_titles(other);
         if self.studios.values().any(|other| other.overlaps(studio) && stays(other)) {
@@ -51,6 +76,12 @@ impl State {
             )));
         }
         Ok(())
+    }
+
+    pub(super) fn add_studio_of_title(&mut self, studio: &Studio) {
+        if !self.has_by_name(studio) {
+            self.add_studio(studio);
+        }
     }
 
     /// The leader has checked that any which it overlaps may go.
@@ -107,7 +138,7 @@ mod tests {
     }
 
     #[test]
-    fn a_title_that_returns_brings_its_studio_back_unless_another_has_its_names() {
+    fn a_title_that_returns_brings_its_studio_back_unless_another_has_used_its_names() {
         let [hawk, forge] = ["hawk", "hawk-forge"].map(Studio::without_id);
         let bring_back = |fleet: &Fleet| {
             let title = title_of(Some(&forge), "hawk-forge-1");
@@ -118,7 +149,24 @@ mod tests {
         add(&mut fleet, &hawk, &[]).unwrap_err();
         let mut fleet = Fleet::new();
         add(&mut fleet, &hawk, &[]).unwrap();
+        fleet.store(vec![bring_back(&fleet).unwrap()]);
+        assert!(fleet.committed.has_studio(&forge) && !fleet.committed.has_studio(&hawk));
+        let mut fleet = Fleet::new();
+        fleet.edit(Edit::Publish(name("hawk-1"), title_of(Some(&hawk), "hawk-1")));
         bring_back(&fleet).unwrap_err();
+    }
+
+    #[test]
+    fn a_title_returns_to_a_studio_that_was_issued_again_as_the_only_one_with_its_name() {
+        let (mut fleet, again) = (Fleet::new(), Studio::without_id("hawk"));
+        let lost = Studio { id: StudioId([1; 8]), ..again.clone() };
+        add(&mut fleet, &again, &[]).unwrap();
+        let title = title_of(Some(&lost), "hawk-1");
+        fleet.store(vec![fleet.committed.list_again(name("hawk-1"), title, 0, None).unwrap()]);
+        fleet.edit(Edit::Publish(name("hawk-1"), title_of(Some(&again), "hawk-1")));
+        assert_eq!(fleet.committed.catalogue.titles[&name("hawk-1")].copy().studio, Some(lost.id));
+        assert_eq!(Vec::from_iter(fleet.committed.studios.values()), [&again]);
+        add(&mut fleet, &Studio::without_id("hawk-forge"), &[&again]).unwrap_err();
     }
 
     #[test]

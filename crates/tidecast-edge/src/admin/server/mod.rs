@@ -272,8 +272,10 @@ impl Server {
                 confirm(send, self.change_token_keys(stamp, Edit::RemoveTokenKey(key))).await
             }
             Request::Studios {} => {
-                let studios = fleet.committed().studios.values().cloned().collect();
-                reply(send, Ok(Studios { studios })).await
+                let state = fleet.committed();
+                let studios = state.studios.values().cloned().collect();
+                let titles_before = state.titles_before_studios();
+                reply(send, Ok(Studios { studios, titles_before })).await
             }
             Request::AddStudio { stamp, studio, in_place_of } => {
                 confirm(send, self.edit(stamp, Edit::AddStudio { studio, in_place_of })).await
