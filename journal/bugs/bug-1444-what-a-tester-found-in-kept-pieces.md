@@ -10,6 +10,8 @@
 
 **A wrong guess.** We had thought only of this version reading the journals of 0.6. But a launcher can be rolled back too. The first fix mended only the step, and the test still failed.
 
-**What is left.** A patch that does not fit is refused before the folder is read, so that figure can't count a mod. And a journal that rots after a kill in those same moments still loses the files that were on their way.
+**The cause under the first.** A journal that really rots after such a kill lost those files in the same way. Now each taken file that is not wholly a build's is then set aside, as `rescued.yours-1` if its name is not known. At first that also kept every half-freed pack, which an older test caught. So an empty file now marks the time in which files are unconfirmed, and only then are any kept. `a_save_survives_a_kill_at_any_step_though_the_journal_then_rots` fails without this.
+
+**What is left.** A patch that does not fit is refused before the folder is read, so that figure can't count a mod.
 
 **Tests.** `earlier-release-finishes-a-killed-update.py` and `full-disk-asks-once-for-a-mod-of-0-6.py` in `tests/regressions/installs/`, which both fail without the fixes.

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 
 use super::guard::is_in_work;
 use super::journal::{Action, Journal};
-use super::keeping::{Departure, is_unreadable, plan_departures, rehouse, set_aside};
+use super::keeping::{Departure, UNCONFIRMED, is_unreadable, plan_departures, rehouse, set_aside};
 use super::site::Site;
 use super::survey::{Standing, Survey};
 use super::work::{TAKEN, Work, make_folder, slot};
@@ -39,6 +39,7 @@ pub fn clear(
     let outcome = (|| {
         departures.iter().try_for_each(|departure| departure.copy_pieces(site))?;
         journal.notes.pending = [&taking[..], &keeping].concat();
+        site.disk.change(UNCONFIRMED, Change::Resize(0))?;
         journal.write(&mut site.disk)?;
         taking.iter().try_for_each(|action| action.perform(site, work))?;
         // A file may be set aside by a copy, which a program that has it open would not follow.
@@ -47,6 +48,7 @@ pub fn clear(
         departures.iter_mut().try_for_each(|departure| departure.follow(&mut site.disk))?;
         departures.iter().try_for_each(|departure| departure.confirm(site))?;
         cleared.notes.replaced.extend(departures.iter().filter_map(Departure::replaced));
+        site.disk.change(UNCONFIRMED, Change::Remove)?;
         cleared.write(&mut site.disk)
     })();
     if let Err(error) = outcome {

@@ -24,6 +24,8 @@ pub struct Journal {
     /// As in a record, since only the target's index lists the way back from it.
     pub patches: Vec<Patch>,
     pub notes: Notes,
+    /// Whether it was read, and its notes were damaged. Nothing then says whose the taken files are.
+    pub has_lost_notes: bool,
 }
 
 #[derive(Clone, Default, Encode, Decode)]
@@ -105,12 +107,13 @@ impl Journal {
         let notes = Notes { is_binding: true, ..Notes::default() };
         let mut journal =
             Self { target: recorded.clone(), base: recorded.clone(), notes, ..Self::default() };
+        journal.has_lost_notes = true;
         let Some(Record { manifest, title, extra, patches }) = Record::decode(&bytes) else {
             return Ok(Some(journal));
         };
         (journal.target, journal.patches) = (manifest.into(), patches);
         if extra.is_empty() {
-            journal.notes.was_changed_in_place = true;
+            (journal.has_lost_notes, journal.notes.was_changed_in_place) = (false, true);
             let build = title.as_ref().map(|title| title.owner.clone());
             journal.notes.identity = Some(Identity { build, ..Identity::default() });
             journal.notes.route.extend(title.map(|title| (journal.target.id(), title)));
@@ -118,6 +121,7 @@ impl Journal {
             let mut builds = builds.iter().map(|it| Rc::new(unpack(it).unwrap_or_default()));
             journal.base = builds.next().unwrap_or_default();
             (journal.abandoned, journal.notes) = (builds.collect(), notes);
+            journal.has_lost_notes = false;
         }
         Ok(Some(journal))
     }

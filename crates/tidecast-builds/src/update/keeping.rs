@@ -4,7 +4,7 @@
 //! there only as a [`Departure`]. Until every departure is [confirmed](Departure::confirm), all can be undone.
 //! So the rule reads the files that leave, and no others.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 
 use super::claim::{KEPT_WHOLE_UP_TO, Whose, claim};
 use super::guard::is_in_work;
@@ -16,7 +16,12 @@ use super::survey::{Leaver, Survey};
 use super::work::{TAKEN, slot};
 use crate::disk::{Change, Disk, Spare, Stat, Uncopyable, aside, is_folder, remove_all};
 use crate::error::{Error, Result};
-use crate::manifest::{PIECE, PieceHash, folded, join, name_of, parent};
+use crate::manifest::{Manifest, PIECE, PieceHash, folded, join, name_of, parent};
+
+/// An empty file that exists while departures are on their way. Unlike the journal, it has no bytes to rot.
+pub const UNCONFIRMED: &str = ".tidecast/taken/unconfirmed";
+/// Stands for the name of a file that only a damaged journal knew.
+const NAMELESS: &str = "rescued";
 
 /// Something that leaves its place, as it was when that was decided.
 pub struct Departure {
@@ -210,6 +215,25 @@ pub fn rehouse(site: &mut Site, journal: &Journal, place: &str, slot: &str) -> R
         }
     }
     remove_all(&mut site.disk, slot)
+}
+
+/// With no notes to undo by, keeps each taken file that may be unconfirmed and is not wholly a build's.
+pub fn rescue_taken(site: &mut Site, journal: &Journal) -> Result<()> {
+    if site.disk.stat(UNCONFIRMED)?.is_none() {
+        return Ok(());
+    }
+    let entries = journal.builds().flat_map(Manifest::entries);
+    let places = HashMap::<_, _>::from_iter(entries.map(|entry| (slot(entry.path), entry.path)));
+    for taken in site.disk.list(TAKEN)?.iter().map(|name| join(TAKEN, name)) {
+        let place = places.get(&taken).copied().unwrap_or(NAMELESS);
+        if taken != UNCONFIRMED
+            && let Some(found) = site.disk.stat(&taken)?
+            && claim(site, journal, (place, &taken), &found)? != Whose::Build
+        {
+            rehouse(site, journal, place, &taken)?;
+        }
+    }
+    Ok(())
 }
 
 /// Whether the disk has a sound pieces file at `path`, for the file that had this place and these hashes.

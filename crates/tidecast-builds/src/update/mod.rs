@@ -234,6 +234,9 @@ impl<'a> Update<'a> {
 
     /// Deals with an update that was cut short, and returns whether that has given the wanted build.
     fn resume(&mut self) -> Result<bool> {
+        if std::mem::take(&mut self.journal.has_lost_notes) {
+            keeping::rescue_taken(&mut self.site, &self.journal)?;
+        }
         if !self.journal.notes.pending.is_empty() || !self.journal.notes.is_binding {
             clearing::undo(&mut self.site, &mut self.journal)?;
         }

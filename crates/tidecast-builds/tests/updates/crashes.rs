@@ -144,3 +144,29 @@ fn a_power_cut_after_an_update_does_not_bring_its_journal_back() {
         assert!(player.disk.stat(JOURNAL).unwrap().is_none());
     }
 }
+
+#[test]
+fn a_save_survives_a_kill_at_any_step_though_the_journal_then_rots() {
+    let old = Tree::of(&[("game", 90_000)]).file("slot", "empty");
+    let new = old.clone().file("slot", "still empty").file("added", "new");
+    let studio = Studio::publish(&[&old, &new], 1);
+    let mut start = Player::with(&studio, 0);
+    let saves = Tree::default().file("slot", "level 57").file("added", "level 9");
+    saves.write_to(&mut start.disk);
+    let mut journals = 0;
+    for fuse in 0..start.clone().get(&studio, 1).operations {
+        let mut player = Player { fuse: Some(fuse), ..start.clone() };
+        let _killed = player.try_get(&studio, 1);
+        player.fuse = None;
+        if player.has_journal() {
+            player.damage(JOURNAL, 60);
+            journals += 1;
+        }
+        player.get(&studio, 1);
+        let found = player.tree().without(".tidecast");
+        let is_kept = |save| found.0.values().any(|node| node == save);
+        assert!(saves.0.values().all(is_kept), "step {fuse}: {found:?}");
+        assert!(new.0.iter().all(|(path, node)| found.0.get(path) == Some(node)), "step {fuse}");
+    }
+    assert!(journals > 10, "{journals}");
+}
