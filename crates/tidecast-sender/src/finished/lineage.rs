@@ -128,8 +128,18 @@ impl Lineage {
 
     /// Adds a record that this edge has made, and sets its time.
     pub fn insert_new(&mut self, record: &mut Record) {
+        if record.repeats == 0 && self.has_another_download_as(record.id) {
+            record.id = FinishedId(rand::random());
+        }
         record.second = self.second().max(self.checkpoint.horizon);
         self.insert(record.clone());
+    }
+
+    /// A console that fetches a small title twice can make the same report twice. Each download has one first try,
+    /// so another is a new download, unless it has only been overtaken by its own repeat.
+    fn has_another_download_as(&self, id: FinishedId) -> bool {
+        let tries = self.seconds.values().flat_map(|it| it.records.range((id, 0)..=(id, u8::MAX)));
+        self.has(id) && tries.map(|((_, repeats), _)| *repeats).min().unwrap_or(0) == 0
     }
 
     /// Whether any copy is known to have downloads.

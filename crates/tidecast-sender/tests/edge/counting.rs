@@ -274,6 +274,30 @@ fn a_console_that_makes_the_same_report_as_another_does_not_void_it() {
 }
 
 #[test]
+fn two_downloads_of_one_console_count_though_their_reports_are_alike() {
+    let mut fleet = fleet();
+    for edge in [0, 0, 1] {
+        come(&mut fleet, edge, None);
+        report(&mut fleet, edge, LAST);
+        copy(&mut fleet, edge, 1 - edge);
+    }
+    come(&mut fleet, 2, moved(LAST));
+    report(&mut fleet, 2, LAST);
+    assert_eq!((level(&mut fleet).downloads, credited(&mut fleet)), (3, 3));
+}
+
+#[test]
+fn a_report_that_its_own_repeat_has_overtaken_is_no_other_download() {
+    let mut fleet = fleet();
+    come(&mut fleet, 0, None);
+    come(&mut fleet, 1, moved(LAST));
+    report(&mut fleet, 1, LAST);
+    copy(&mut fleet, 1, 0);
+    report(&mut fleet, 0, LAST);
+    assert_eq!(level(&mut fleet).downloads, 1);
+}
+
+#[test]
 fn one_console_counts_for_no_more_than_its_lines_could_carry() {
     let mut fleet = fleet();
     let length = fleet.shards[0].title().layout.length();

@@ -211,7 +211,8 @@ fn downloads_are_counted_on_their_links_as_they_end() {
     for (console, missing_blocks) in [(WEST, 0), (WEST + 1, 0), (EAST, 1)] {
         fetch(&mut fleet, console);
         let shard = &mut fleet.shards[console % 3];
-        shard.say(console, Request::Report(Measurements { missing_blocks, ..Default::default() }));
+        let report = Measurements { missing_blocks, unicast_bytes: 1, ..Default::default() };
+        shard.say(console, Request::Report(report));
         shard.session_tables[console % 2].disconnect(console);
     }
     keep_finished(&mut fleet);

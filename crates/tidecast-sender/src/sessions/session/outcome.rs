@@ -62,7 +62,8 @@ impl Session {
             title_bytes: self.grants.title().layout.length(),
             fastest_line_bps: self.attachment.table().map.description().fastest_line_bps,
         };
-        let is_allowed = stats.intake().allows(came, &record, ration);
+        // A run that finds every block on its disk only checks a download that has been counted.
+        let is_allowed = record.bytes.total() > 0 && stats.intake().allows(came, &record, ration);
         if is_allowed {
             let report = |tries| id.of_completion(measured.elapsed_ms, tries);
             let reports = (report(record.repeats), record.repeats.checked_sub(1).map(report));
