@@ -207,3 +207,28 @@ fn a_lost_edit_of_the_new_format_returns_once_a_restored_fleet_has_risen_again()
     upgrade(&mut fleet, [2]);
     assert!(fleet.run_until(s(10.0), |fleet| lists_it(fleet, 2)));
 }
+
+#[test]
+fn a_lost_publish_that_waits_for_the_format_is_not_overtaken_by_its_own_withdrawal() {
+    let mut fleet = old_fleet(3);
+    let disks = [1, 2].map(|index| fleet.machines[index].disk.clone());
+    let archive = fleet.store.contents().objects.clone();
+    upgrade(&mut fleet, 0..3);
+    rises(&mut fleet);
+    fleet.confirm(studios_publish());
+    fleet.confirm(withdraw("acme-game"));
+    fleet.stop_all();
+    fleet.store.contents().objects = archive;
+    fleet.machines[2].reads = Format::V0_6;
+    (1..).zip(disks).for_each(|(index, disk)| fleet.restart_with(index, disk));
+    fleet.settle();
+    fleet.start(0);
+    fleet.run_for(s(15.0));
+    // What waits must not keep the edge's copy from counting.
+    fleet.machines[1].disk_fails = true;
+    fleet.confirm(revoke("thief"));
+    fleet.machines[1].disk_fails = false;
+    upgrade(&mut fleet, [2]);
+    assert!(fleet.run_until(s(10.0), |fleet| lists_it(fleet, 2)));
+    assert!(fleet.node(2).chain().state().catalogue.titles.values().all(|title| title.withdrawn));
+}

@@ -12,6 +12,7 @@ use super::call::{Answer, CALL_TIMEOUT, Call, Outcome, Position, Standing};
 use super::host::{Host, Rule, within};
 use super::message::{GroupMessage, Message, Request};
 use super::reads::STOPPED_AFTER;
+use super::returning::Returning;
 use super::state::Node;
 use super::state::calls::{Sent, Shown, Waiting};
 use crate::copy::Notes;
@@ -25,8 +26,6 @@ use crate::history::state::State;
 
 /// Edits that follow each other more closely share a message.
 const BATCH_FOR: Duration = Duration::from_millis(10);
-/// The orphans that are sent at a time.
-const ORPHANS_AT_ONCE: usize = 64;
 /// How long the other edges get to say that they can read the format which a call needs.
 const HEAR_FORMATS_FOR: Duration = Duration::from_secs(1);
 /// How long the voters that the operator gives up get to show that they are running.
@@ -34,18 +33,9 @@ const LISTEN_FOR_GIVEN_UP: Duration = Duration::from_secs(1);
 /// How long the rest then get to start a group.
 const GO_ON_TIMEOUT: Duration = Duration::from_secs(8);
 
-/// An orphan may be from a history that had reached a later format. It waits until this one has too.
-fn undecided(Notes { orphans, indexes, .. }: &Notes, state: &State) -> Vec<Request> {
-    let open = orphans.iter().filter(|(stamp, _)| state.decided.get(&stamp.id).is_none());
-    let open = open.filter(|(_, edit)| edit.format() <= state.format);
-    let mut requests = Vec::from_iter(open.take(ORPHANS_AT_ONCE).cloned().map(Request::orphan));
-    requests.iter_mut().for_each(|it| it.intent.indexes.extend(indexes.get(&it.stamp.id).cloned()));
-    requests
-}
-
 /// Offers orphans to the group of a history in which this edge has no part. Any of its voters may lead.
 pub(super) fn offer_orphans(notes: &Notes, state: &State, host: &mut dyn Host) {
-    let requests = undecided(notes, state);
+    let requests = Returning::new(notes, state).requests();
     for voter in state.members.voters.new.iter().filter(|_| !requests.is_empty()) {
         host.send(*voter, Message::Group(state.group, GroupMessage::Propose(requests.clone())));
     }
@@ -79,7 +69,7 @@ impl Node {
         }
         let is_open = |stamp: &Stamp| state.decided.get(&stamp.id).is_none();
         if !notes.orphans.is_empty() && self.calls.orphans_sent.renew(term, now) {
-            requests = undecided(notes, state);
+            requests = Returning::new(notes, state).requests();
         }
         for Waiting { call, sent, .. } in self.calls.waiting.values_mut() {
             if let Call::Edit(stamp, command) = call

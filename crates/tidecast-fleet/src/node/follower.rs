@@ -10,6 +10,7 @@ use super::agreed::{Agreed, Proposal};
 use super::election::LEADER_TIMEOUT_MS;
 use super::host::{Host, jitter};
 use super::message::{Ack, Append, GroupMessage, Holds, Message};
+use super::returning::Returning;
 use super::state::Node;
 use super::state::member::{Following, Member};
 
@@ -111,12 +112,13 @@ impl Node {
     }
 
     fn holds(&self, member: &Member, now: Time) -> Holds {
+        let has_lost_bans = Returning::new(self.saver.notes(), self.chain.state()).has_bans();
         Holds {
             accepted: member.accepted.agreed.version,
             applied: member.applied.version.index,
             head: self.chain.head(),
             // So a group confirms nothing until it has the bans that were in force before it.
-            synced: if self.saver.has_lost_bans() { 0 } else { self.saver.synced() },
+            synced: if has_lost_bans { 0 } else { self.saver.synced() },
             vouches: self.saver.has_vouched(),
             archived: self.archived(),
             reaches_archive: self.archive.answers(),

@@ -25,6 +25,7 @@ mod message;
 mod offers;
 mod proposals;
 mod reads;
+mod returning;
 mod room;
 mod seats;
 mod state;

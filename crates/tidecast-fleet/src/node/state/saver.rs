@@ -9,7 +9,6 @@ use tidecast_wire::time::Time;
 use crate::archive::Relocation;
 use crate::copy::{CopyWrite, Notes};
 use crate::history::chain::Chain;
-use crate::history::edit::Edit;
 use crate::history::entry::{ArchiveId, Stamp};
 use crate::node::call::CALL_TIMEOUT;
 use crate::node::host::Host;
@@ -69,10 +68,6 @@ impl Saver {
         if self.synced == chain.head().slot && !self.notes.vouches {
             (self.notes.vouches, self.are_notes_new) = (true, true);
         }
-    }
-
-    pub fn has_lost_bans(&self) -> bool {
-        self.notes.orphans.iter().any(|(_, edit)| !matches!(edit, Edit::Publish(..)))
     }
 
     pub fn has_vouched(&self) -> bool {
