@@ -123,7 +123,8 @@ pub enum Request {
         /// Set if it wants [`Notice::Grace`] with the offer. A gateway's client may read what another's download brings.
         #[n(21)]
         wants_proof: Option<bool>,
-        /// A part of the build that it has, if it wants to know whether the offered build is a version of that.
+        /// A part of the build that it has, or else that build's hash in hex, if it wants to know whether the offered
+        /// build is a version of that.
         #[n(22)]
         installed: Option<Name>,
     },

@@ -6,7 +6,7 @@ use std::str::FromStr;
 use minicbor::{Decode, Decoder, Encode, decode};
 use serde::{Deserialize, Serialize};
 
-use crate::ids::{Name, NameError};
+use crate::ids::{Name, NameError, ObjectId};
 
 /// The start of a build's index. No file starts with this by chance.
 pub const INDEX_MAGIC: &[u8] = b"\x89tidecast build\r\n\x1a\0";
@@ -42,6 +42,32 @@ pub struct Lineage {
     /// Whether the build that the hello called installed is a version of the offered one, if the fleet knows.
     #[n(1)]
     pub replaces_installed: Option<bool>,
+    /// The product of that build, if the fleet knows it.
+    #[n(2)]
+    pub installed_product: Option<Product>,
+}
+
+/// The hash and the name of the build that an index is of.
+pub fn build_in(index: &[u8]) -> Option<(ObjectId, Name)> {
+    #[derive(Decode)]
+    struct Index {
+        #[n(0)]
+        build: ObjectId,
+        #[n(3)]
+        full: Part,
+    }
+    #[derive(Decode)]
+    struct Part {
+        #[n(0)]
+        owner: Name,
+    }
+    let Index { build, full } = read_index(index)?;
+    Some((build, full.owner))
+}
+
+/// Reads some fields of an index. `tidecast-builds` defines them all.
+fn read_index<'a, T: Decode<'a, ()>>(index: &'a [u8]) -> Option<T> {
+    minicbor::decode(index.strip_prefix(INDEX_MAGIC)?.strip_prefix(&[INDEX_VERSION])?).ok()
 }
 
 impl Product {
@@ -57,14 +83,12 @@ impl Product {
 
     /// The product that a build's index or preview states.
     pub fn stated_in(index: &[u8]) -> Option<Self> {
-        /// `tidecast-builds` defines the other fields.
         #[derive(Decode)]
         struct Index {
             #[n(7)]
             product: Option<Product>,
         }
-        let body = index.strip_prefix(INDEX_MAGIC)?.strip_prefix(&[INDEX_VERSION])?;
-        minicbor::decode::<Index>(body).ok()?.product
+        read_index::<Index>(index)?.product
     }
 }
 

@@ -219,9 +219,9 @@ impl Source for Fleet<'_> {
         Ok(self.index_of(name, Need::Foreign)?.0)
     }
 
-    fn lineage(&mut self, installed: &Part) -> Result<Option<Lineage>> {
+    fn lineage(&mut self, installed: &Name) -> Result<Option<Lineage>> {
         let download = self.download(self.options.name.clone(), false);
-        let download = download.having_installed(installed.name());
+        let download = download.having_installed(installed.clone());
         let mut transfer = self.spawn(download, Need::Essential, Download::look_up)?;
         self.collect(&mut transfer)?;
         Ok(transfer.lineage.take())

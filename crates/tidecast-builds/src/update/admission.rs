@@ -6,7 +6,7 @@
 
 use std::rc::Rc;
 
-use tidecast_wire::ids::Name;
+use tidecast_wire::ids::{Name, ObjectId};
 
 use super::recognise::{first_clash, is_likelier, is_there, is_whole};
 use super::source::Stage;
@@ -91,16 +91,25 @@ impl Update<'_> {
 
     /// An unfinished update may have been replacing one game with another, so a version of either will do.
     fn admit_under_journal(&mut self) -> Result<()> {
-        let mut refusal = None;
+        let mut others = Vec::new();
         for held in Statement::of_target(&self.journal).into_iter().chain(self.recorded.clone()) {
-            match self.vouched_relation(&held)? {
+            match self.relation(&held)? {
                 Relation::Version => {
                     self.identity.inherit(held.id, &held.identity);
                     return Ok(());
                 }
-                other => _ = refusal.get_or_insert(self.refusal(&held, other)),
+                relation => others.push((held, relation)),
             }
         }
+        // The application's word counts only if neither is known to be another game.
+        let another = others.iter().find(|(_, relation)| *relation == Relation::AnotherGame);
+        let refusal = match another.or(others.first()) {
+            Some((held, Relation::Unknown)) if self.request.vouches_for_folder => {
+                self.identity.inherit(held.id, &held.identity);
+                return Ok(());
+            }
+            held => held.map(|(held, relation)| self.refusal(held, *relation)),
+        };
         match refusal {
             _ if self.request.replace => Ok(()),
             Some(refusal) => Err(refusal),
@@ -144,24 +153,31 @@ impl Update<'_> {
         if held.identity.is_product_final && self.identity.is_product_final {
             return Ok(by_products.unwrap_or(Relation::Unknown));
         }
-        match held.part.clone().or_else(|| self.part_that_gives(held)) {
-            Some(part) if part == self.index.full => return Ok(Relation::Version),
-            Some(part) if let Some(is_version) = self.ask_fleet(held, &part)? => {
-                return Ok(by(is_version));
-            }
-            _ if let Some(relation) = by_products => return Ok(relation),
-            _ => {}
+        let part = held.part.clone().or_else(|| self.part_that_gives(held));
+        if part.as_ref() == Some(&self.index.full) {
+            return Ok(Relation::Version);
+        }
+        if let Some(relation) = self.ask_fleet(held, part.as_ref())?.map(by).or(by_products) {
+            return Ok(relation);
         }
         let is_kin =
             held.family().any(|it| it == self.index.build || self.identity.kin.contains(&it));
         Ok(if is_kin { Relation::Version } else { Relation::Unknown })
     }
 
-    /// Whether the build that `part` gives is a version, if the fleet knows.
-    fn ask_fleet(&mut self, held: &Statement, part: &Part) -> Result<Option<bool>> {
-        if let Some(lineage) = self.site.source.lineage(part)? {
-            return Ok(lineage.replaces_installed);
+    /// Whether the held build, which `part` gives, is a version, if the fleet knows.
+    fn ask_fleet(&mut self, held: &Statement, part: Option<&Part>) -> Result<Option<bool>> {
+        let installed = match part {
+            Some(part) => part.name(),
+            None if held.id == self.index.build => return Ok(None),
+            None => ObjectId(held.id.0).to_string().parse().expect("a hash in hex is a name"),
+        };
+        if let Some(lineage) = self.site.source.lineage(&installed)? {
+            // Only the application may have stated the wanted product, so the fleet can't always compare them.
+            let products = lineage.installed_product.as_ref().zip(self.identity.product.as_ref());
+            return Ok(products.map(|(old, new)| old == new).or(lineage.replaces_installed));
         }
+        let Some(part) = part else { return Ok(None) };
         // An edge of 0.6 can't say. The folder's word that it follows this branch then counts, but only at a fleet
         // that has had its very build, since any fleet may have a branch of that name.
         let asked = self.request.branch.as_ref().map(Name::whole);

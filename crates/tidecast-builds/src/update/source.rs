@@ -23,8 +23,9 @@ pub trait Source {
     fn fetch(&mut self, part: &Part, ranges: &[Range<u64>]) -> Result<Vec<Vec<u8>>>;
     /// Fetches another build's index or preview, and waits for no release and no token.
     fn look_up(&mut self, name: &Name) -> Result<Index>;
-    /// Asks whether the wanted build is a version of the one that has this part. An edge of 0.6 gives no answer.
-    fn lineage(&mut self, installed: &Part) -> Result<Option<Lineage>>;
+    /// Asks whether the wanted build is a version of the one that has this part, or this hash in hex. An edge of 0.6
+    /// gives no answer.
+    fn lineage(&mut self, installed: &Name) -> Result<Option<Lineage>>;
     /// Whether the fleet has or had a title, as far as this console may know.
     fn has_title(&mut self, part: &Part) -> Result<bool>;
     /// Says how many bytes of a stage are done. It fails if the update should end.

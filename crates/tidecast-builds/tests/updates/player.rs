@@ -291,9 +291,10 @@ impl<D: Disk> Source for Line<'_, '_, D> {
         Ok(self.studio.indexes[answer.map_err(tidecast_console::Error::Refused)?].clone())
     }
 
-    fn lineage(&mut self, installed: &Part) -> Result<Option<Lineage>, Error> {
-        let replaces_installed = self.studio.versions.get(installed.owner.as_str()).copied();
-        Ok((!self.studio.has_old_edges).then_some(Lineage { product: None, replaces_installed }))
+    fn lineage(&mut self, installed: &Name) -> Result<Option<Lineage>, Error> {
+        let replaces_installed = self.studio.versions.get(installed.whole()).copied();
+        Ok((!self.studio.has_old_edges)
+            .then_some(Lineage { replaces_installed, ..Lineage::default() }))
     }
 
     fn has_title(&mut self, part: &Part) -> Result<bool, Error> {

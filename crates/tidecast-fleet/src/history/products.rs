@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use bytes::Bytes;
 use tidecast_wire::catalogue::Catalogue;
 use tidecast_wire::ids::Name;
-use tidecast_wire::product::Product;
+use tidecast_wire::product::{Product, build_in};
 
 use super::chain::object_of;
 use super::command::Intent;
@@ -14,11 +14,13 @@ use super::state::State;
 use crate::error::Rejection;
 
 impl State {
-    /// Notes the products that these indexes state.
+    /// Notes the products that these indexes state, and the builds of those that state none.
     pub(crate) fn note_indexes(&mut self, indexes: &[Bytes]) {
         for index in indexes {
             if let Some(product) = Product::stated_in(index) {
                 self.catalogue().products.note_index(object_of(index), product);
+            } else if let Some((build, name)) = build_in(index) {
+                self.catalogue().products.note_older_index(object_of(index), build, name);
             }
         }
     }

@@ -16,6 +16,8 @@ pub struct Products {
     /// By the hash of the index.
     stated: MapS<ObjectId, Product>,
     given: MapS<Name, Product>,
+    /// The name and the index of each build that states none, by the build's hash. A record of 0.5 has only that.
+    by_hash: MapS<ObjectId, SetS<(Name, ObjectId)>>,
     /// The builds that each branch has named while it had one that states none, even if it was rolled back from them
     /// since. Players may have any of them.
     named: MapS<Name, SetS<Name>>,
@@ -25,6 +27,11 @@ impl Products {
     /// Notes what an index states.
     pub fn note_index(&mut self, index: ObjectId, product: Product) {
         self.stated.insert_cow(index, product);
+    }
+
+    /// Notes which build an index is of, if it states no product.
+    pub fn note_older_index(&mut self, index: ObjectId, build: ObjectId, name: Name) {
+        self.by_hash.get_or_default_cow(build).insert_cow((name, index));
     }
 
     /// It counts only for a build whose index states none.
@@ -67,11 +74,13 @@ impl Catalogue {
         self.branches.insert(name.clone(), branch);
     }
 
-    /// That of the last of its builds that has one, or else of one that it was rolled back from.
+    /// That of the last of its builds that has one, or else the stated one of a build that it was rolled back from.
+    /// An older build may have been there by a slip, since nothing checked its move.
     pub fn product_of_branch(&self, branch: &Name, now: u64) -> Option<&Product> {
-        let builds = self.branches.get(branch)?.builds(now).rev();
-        let left = self.products.named.get(branch).into_iter().flatten();
-        builds.chain(left).find_map(|build| self.product_of(build))
+        let mut builds = self.branches.get(branch)?.builds(now).rev();
+        let mut left = self.products.named.get(branch).into_iter().flatten();
+        let own = builds.find_map(|build| self.product_of(build));
+        own.or_else(|| left.find_map(|build| self.stated_product(build)))
     }
 
     /// The builds that a branch has, and its coming one.
@@ -81,7 +90,8 @@ impl Catalogue {
     }
 
     /// What to tell a console that gets `title` for `asked`. `installed` is a part of the build that it has: a
-    /// part's name has a hash, so another fleet's build of the same name does not pass for this fleet's.
+    /// part's name has a hash, so another fleet's build of the same name does not pass for this fleet's. A console
+    /// that knows no part gives the build's hash.
     pub fn lineage(
         &self,
         title: &Name,
@@ -90,18 +100,38 @@ impl Catalogue {
         now: u64,
     ) -> Option<Lineage> {
         let build = whole_if_preview(title);
-        let is_asked = installed.is_some();
-        let installed = installed.filter(|part| self.titles.contains_key(*part));
-        let is_version = |old: Name| match (self.product_of(&old), self.product_of(&build)) {
+        let branch = whole_if_preview(asked);
+        let is_version = |old: &Name| match (self.product_of(old), self.product_of(&build)) {
             (Some(old), Some(new)) => Some(old == new),
-            _ => self.has_named(&whole_if_preview(asked), &old, now).then_some(true),
+            _ => self.has_named(&branch, old, now).then_some(true),
         };
+        // A hash can be worked out from files, so it must not show what another studio has published.
+        let studio_of = |build: &Name| self.product_of(build).map(Product::studio);
+        let may_tell = |old: &&Name| {
+            self.has_named(&branch, old, now)
+                || studio_of(old).is_some_and(|studio| Some(studio) == studio_of(&build))
+        };
+        let old = installed.and_then(|installed| match installed.as_str().parse() {
+            Ok(hash) => {
+                self.older_builds(hash).filter(may_tell).max_by_key(|old| is_version(old)).cloned()
+            }
+            Err(_) => installed.owner().filter(|_| self.titles.contains_key(installed)),
+        });
         let lineage = Lineage {
             product: self.products.given.get(&build).cloned(),
-            replaces_installed: installed.and_then(Name::owner).and_then(is_version),
+            replaces_installed: old.as_ref().and_then(is_version),
+            installed_product: old.and_then(|old| self.product_of(&old).cloned()),
         };
         // An answer that says nothing still tells this edge from one of 0.6.
-        (is_asked || lineage.product.is_some()).then_some(lineage)
+        (installed.is_some() || lineage.product.is_some()).then_some(lineage)
+    }
+
+    /// The listed builds that have this hash and state no product.
+    fn older_builds(&self, hash: ObjectId) -> impl Iterator<Item = &Name> {
+        let noted = self.products.by_hash.get(&hash).into_iter().flatten();
+        noted.filter_map(|(name, index)| {
+            (self.titles.get(name)?.layout.object() == *index).then_some(name)
+        })
     }
 
     fn has_named(&self, branch: &Name, build: &Name, now: u64) -> bool {
