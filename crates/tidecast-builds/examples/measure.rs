@@ -112,7 +112,10 @@ impl Source for Shelf<'_> {
         unreachable!("the folder has no preload")
     }
 
-    fn lineage(&mut self, _: &Name) -> Answer<Option<tidecast_wire::product::Lineage>> {
+    fn lineage(
+        &mut self,
+        _: &tidecast_wire::ids::Name,
+    ) -> Answer<Option<tidecast_wire::product::Lineage>> {
         Ok(None)
     }
 
