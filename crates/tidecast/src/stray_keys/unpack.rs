@@ -180,9 +180,11 @@ impl Stream<'_> {
         tries: &mut [Tries; MAGICS.len()],
     ) -> io::Result<()> {
         // A stream with no header could start at nearly any byte, so only a file's first is tried.
+        // Zlib with a small window has 28 more starts, which would be too many false ones elsewhere.
         if offset == 0 && self.layer == 0 {
-            let forms = [Form::BareDeflate, Form::UsualLzma { header: 0 }];
-            for form in forms.into_iter().filter(|form| form.may_start(bytes)) {
+            let zlib = (bytes.first() != Some(&0x78)).then_some(Form::Zlib);
+            let forms = [Form::BareDeflate, Form::UsualLzma { header: 0 }].into_iter().chain(zlib);
+            for form in forms.filter(|form| form.may_start(bytes)) {
                 self.open(form, bytes, 0)?;
             }
         }

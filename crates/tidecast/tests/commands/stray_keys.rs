@@ -139,6 +139,12 @@ fn a_key_is_found_after_a_stream_with_no_checksum() {
 }
 
 #[test]
+fn a_key_is_found_in_a_file_of_zlib_with_a_small_window() {
+    let packs = ["zlib.compress(pem, wbits=9)", "zlib.compress(pem, wbits=14)"];
+    assert_packs_are_refused("import zlib", &packs);
+}
+
+#[test]
 fn a_key_is_found_in_a_7z_archive_and_a_damaged_one_is_published() {
     let (work, _up) = Workdir::with_fleet();
     let key = std::fs::read(work.path("fleet/admin.key")).unwrap().repeat(9);
