@@ -60,10 +60,19 @@ fn breach_in_a_trickle(seed: u64) -> Option<Breach> {
 const SILENT_SEED: u64 = 1222;
 
 /// A known issue: on a line that loses bursts, one edge of two dies soon after the other has been drained.
+/// About one seed in 600 shows it, and any change to a console's timing draws others. So this searches
+/// onwards from the last that did.
 #[test]
 #[should_panic(expected = "Silence")]
 fn a_lossy_home_is_answered_in_time_when_its_edges_fail_in_turn() {
-    assert_eq!(breach_in_a_trickle(SILENT_SEED), None);
+    let threads = std::thread::available_parallelism().map_or(1, usize::from);
+    let later = Vec::from_iter(SILENT_SEED + 1..SILENT_SEED + 5000);
+    for seeds in [&[SILENT_SEED][..]].into_iter().chain(later.chunks(threads)) {
+        let breaches = tidecast_sim::in_parallel(seeds, threads, |&seed| breach_in_a_trickle(seed));
+        let is_silence = |it: &Option<Breach>| matches!(it, Some(Breach::Silence { .. }));
+        let found = seeds.iter().zip(&breaches).find(|(_, breach)| is_silence(breach));
+        assert_eq!(found, None);
+    }
 }
 
 #[test]
