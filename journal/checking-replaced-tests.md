@@ -110,3 +110,37 @@ A reader who wrote none of it went through the changed tests, the simulation, th
 The simulation now keeps two more cases out of its draws (bug 1204). The reader agreed that the manual's limits already stated both, and that no edge can tell them from good cases. One fits its limit in substance and not to the letter, since the edges crash 50 ms after the archive goes back. The product would do the same again in both seeds. Each has a planted breach, but nobody counted how many fewer faults are drawn.
 
 These points stand. Bug 1303's two refusals are called a design, and have no row. Bug 1244's test never ran on the old code, and bug 1282's shows its fault only sometimes. CI does not run one form of bug 1245's script. The commits after 178ba961 had no second reader, but for the tightening of those four tests.
+
+## The changes towards 0.7
+
+The reader was a model that had written none of these changes. It read from 23c5c306 to 8fca4571, and the five commits that end with "Search for a seed that shows the silence of a lossy home". It ran no test, so each finding comes from reading. The table gives the state at those commits.
+
+It compared the names of all Rust tests before and after, and read the changes to existing tests, to the checkers of both simulations, to `.ci/` and to the manual. It read the changes to all 88 scripts, the harness's verdicts, and its modules for commands, fleets, consoles, folders, logins and the C library. It did not compare the modules for the bridge, providers and disks with the libraries that they replace, and it read few of the wholly new tests.
+
+| Weaker | How |
+|---|---|
+| `publish` misses a key in zlib data with a window under 32 KiB, if that is inside a pack. | 0.6 found such keys through its guess at streams with no header. That guess could be deleted, but this stream has a header. The README's row names the miss, and none of its tests shows it. `studios.md` still lists zlib with no exception. Three rarer misses that 0.6 also refused have no row, such as a ZIP entry that is itself bare deflate. |
+| `build-with-from-cannot-return-on-old-edges.py` has lost its trigger. | The bug needed edges of 0.5, which keep no index. Two changes met, and 0.6 now publishes to edges of 0.6. What 0.6 stored on edges of 0.5 must still open, and this script no longer makes that state. |
+| The manual promises less of counts. | It said that each byte and download is counted once, with three exceptions. It now says that none is counted twice, and `counts.md` lists what can be missed. A restore of most edges and the lasting loss of both holders can each lose finished downloads, and neither has a row or an expected failure. |
+| `a_report_whose_acknowledgement_dies_with_its_edge_is_counted_once` checks only an upper bound on a running download's bytes. | The design makes those a gauge, and the finished download's figure is still exact. But a running count of zero would pass. |
+| A new line under "Limits" stands in for a fix. | A studio with a player's token can time a relay to detect another's file. That section says that no fix is known, but [one was weighed](keeping-studios-apart.md) and declined for its cost. The old bug was wider, and this rest of it has a test. |
+| `an_add_on_that_is_copied_in_with_its_label_does_not_pass_for_the_game` allows a stray `main.pak.yours-1`. | It does so even if the folder has its record, where the old test asked for the exact tree. |
+| `an_old_game_that_has_moved_is_not_taken_for_the_add_on_in_it` passes because it now sets `replace`. | The add-on survives, which mends the loss. The refusal that its row also named is now the design, and this test does not check it. |
+| The expected failure of a lossy home's silence searches 5,000 seeds, where it had one. | Any silence satisfies it, so it would not show a new or more frequent one. The test of late forgeries still excuses seed 1222, which is no longer silent. |
+| No test runs the nginx cache with its shipped wait of 0.5 s for another request's chunk. | The tests make it 1 or 30 s. The one that counts fetches has a chunk that takes about 1 s, which the shipped config would fetch more than once. |
+
+`backup.md` has one new limit, which is that a memory image of 0.6 can't read an upgraded archive. The archive used to stop such an image, so the upgrade steps say to destroy them.
+
+| As strict | Why |
+|---|---|
+| `docs/promises.md` | One sentence changed. It divides the cache's 1 s into two halves, and keeps the bound. |
+| The fleet's simulation | No check excuses more, no fault has left the draws, and the known seeds keep their old mixes. One seed in five now also plays upgrades, so it draws its other faults less often, and the sweep still has 2,000 seeds. |
+| `only_the_check_of_its_time_stops_an_edge_that_wakes_cut_off` | The edge is now cut off from the archive too, which leaves it fewer ways to notice. |
+| The other ported scripts | They keep their limits and verdicts. A crash or a missing verdict now fails a script of either kind, where a crash could pass for an expected failure. Four moved to the regressions because they now pass. |
+| The three scripts that ran 0.5 beside the new version | They run 0.6, since a rolling upgrade now starts there. The preload that 0.5 stored has a script of its own. |
+| `.ci/run` | It runs every step that it did. The libraries' drill is part of `audit`, and documentation tests have their own step. The packages now hold the tests' build of the program, so its build with only its own features is checked and not run. |
+| The other tests of products, studios, kept pieces and moves on exFAT | Each removed test has the successor that its author named, or drove only a guess that was deleted. The cases of a moved or copied folder of 0.6 now run on the disk in memory, and not on ext4. |
+
+Every test that the README and `known-issues.md` name exists. All are expected to fail but `members_below_a_jam_keep_their_places_and_keys_but_still_use_little_of_the_link`, which asserts the slowness instead, as it did before. Every expected failure has a row, except three older tests of packets' guards, which are meant to panic.
+
+No added line names an issue's number, a path on the build machine, or how the work was organised. The journal does speak of testers, as it did before.
