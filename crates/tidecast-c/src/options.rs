@@ -50,6 +50,7 @@ impl Options {
         name.map_err(|why| invalid("name", format!("is bad: {why}")))
     }
 
+    #[cfg_attr(not(target_os = "linux"), allow(dead_code, reason = "only folders have one"))]
     pub(crate) unsafe fn product(&self) -> Result<Option<Product>> {
         if self.product.is_null() {
             return Ok(None);

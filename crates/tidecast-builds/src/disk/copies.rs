@@ -26,7 +26,7 @@ pub const ASIDE: &str = ".tidecast/discarding";
 /// So much is written and synced at a time, which is soon done even on a memory card.
 const STEP: u64 = 8 << 20;
 
-/// Why only a rename could move a file. That might replace a save, unless the name is a [`Spare`].
+/// Why only a rename could move a file. That might replace a save, unless the name is a `Spare`.
 #[derive(Clone, Copy, Debug, PartialEq, thiserror::Error)]
 pub enum Uncopyable {
     /// A program would go on writing to the original.

@@ -160,7 +160,10 @@ fn an_add_on_that_is_copied_in_with_its_label_does_not_pass_for_the_game() {
         vouch(&mut player, "game");
         player.get(&studio, 2);
         let expected = new.clone().file("maps.pak", maps.bytes("maps.pak"));
-        assert_eq!(player.tree().without("main.pak.yours-1"), expected);
+        // With no record, nothing says that the old pack is the build's.
+        let tree =
+            if has_moved { player.tree().without("main.pak.yours-1") } else { player.tree() };
+        assert_eq!(tree, expected);
     }
 }
 

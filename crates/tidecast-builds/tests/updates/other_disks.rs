@@ -177,7 +177,11 @@ fn update_a_moved_game_with_an_add_on(earlier: usize) {
     let mut player = player(&home);
     // Nothing names a build that the index does not list, so its files are kept too.
     let kept = if earlier == 0 { "main.pak.yours-1" } else { "nothing" };
-    player.request.replace = earlier == 0;
+    if earlier == 0 {
+        let refusal = player.try_get(&game, 1);
+        assert!(matches!(refusal, Err(Error::UnknownGame { .. })), "{refusal:?}");
+        player.request.replace = true;
+    }
     player.get(&game, 1);
     assert_eq!(player.tree().without(kept), with_maps(new));
 }

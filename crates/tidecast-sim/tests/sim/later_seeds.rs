@@ -57,7 +57,7 @@ fn breach_in_a_trickle(seed: u64) -> Option<Breach> {
     run(&Scenario { seed, ..scenario }, false).err()
 }
 
-const SILENT_SEED: u64 = 1222;
+const SILENT_SEED: u64 = 1223;
 
 /// A known issue: on a line that loses bursts, one edge of two dies soon after the other has been drained.
 /// About one seed in 600 shows it, and any change to a console's timing draws others. So this searches
@@ -93,7 +93,7 @@ fn no_late_forgery_passes_in_a_trickle_of_multicast() {
 
 #[test]
 fn a_lossy_home_is_answered_in_time_where_it_once_was_not() {
-    assert_eq!(breach_in_a_trickle(37), None);
+    assert_eq!([37, 1222].map(breach_in_a_trickle), [None, None]);
 }
 
 #[test]

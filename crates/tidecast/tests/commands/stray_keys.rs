@@ -241,6 +241,20 @@ fn a_key_is_found_in_any_bare_deflate_inside_a_pack() {
     assert!(!publish.end().success(), "the key was published");
 }
 
+/// A known issue. Looking for every header of zlib would give eight times the false starts.
+#[test]
+#[should_panic(expected = "the key was published")]
+fn a_key_is_found_in_zlib_with_a_small_window_inside_a_pack() {
+    let (work, _up) = Workdir::with_fleet();
+    let packed = "zlib.compress(open('fleet/admin.key', 'rb').read(), wbits=9)";
+    work.tool(
+        "python3",
+        &["-c", &format!("import zlib\nopen('pack', 'wb').write(bytes(64) + {packed})")],
+    );
+    let mut publish = work.start("publish --fleet fleet pack --name pack --unchecked");
+    assert!(!publish.end().success(), "the key was published");
+}
+
 /// A known issue. Neither the start of such a stream nor its settings can be told from its bytes.
 #[test]
 #[should_panic(expected = "the key was published")]
