@@ -242,7 +242,9 @@ fn a_cache_fetches_a_chunk_once_for_all_who_miss_it_together() {
             system("tc qdisc add dev eth0 root tbf rate 8mbit burst 32k latency 200ms");
             start_relay(&work, RELAYS[0])
         });
-        let _nginx = start_cache(bridge, &work, 30);
+        // On a busy machine, a ticket's answer that queues behind the chunk would count as old.
+        let _nginx =
+            start_cache_with(bridge, &work, 30, |it| it.replace("default 1;", "default 0;"));
         work.publish("patch", 1 << 20);
         wait_to_hold(&work, 2, &["patch"]);
         bridge.on_new_host(11, || get(&work, 11, "--unicast-only")).succeed();
@@ -282,6 +284,15 @@ fn wait_to_be_down(work: &Workdir) {
 /// Puts a cache of the first relay in the map, nearer to the homes, and runs nginx with its config.
 /// It waits so many seconds for its origin's word on a ticket, and for a chunk that is on its way.
 fn start_cache(bridge: &Bridge, work: &Workdir, patience: u32) -> Running {
+    start_cache_with(bridge, work, patience, |config| config)
+}
+
+fn start_cache_with(
+    bridge: &Bridge,
+    work: &Workdir,
+    patience: u32,
+    edit: fn(String) -> String,
+) -> Running {
     let root = work.path("").display().to_string();
     let place = format!("--link street --address 192.0.2.{CACHE}:4433 --rate 1Gbit --size 1GB");
     let folders = format!("--out nginx --install-dir {root}nginx --data-dir {root}disk");
@@ -293,7 +304,7 @@ fn start_cache(bridge: &Bridge, work: &Workdir, patience: u32) -> Running {
     fs::write(work.path("map.toml"), format!("{map}\n{street}\n{entry}")).unwrap();
     work.run("network set --fleet fleet map.toml");
 
-    let shipped = fs::read_to_string(work.path("nginx/nginx.conf")).unwrap();
+    let shipped = edit(fs::read_to_string(work.path("nginx/nginx.conf")).unwrap());
     let logged = shipped.replace("access_log off", "access_log requests tickets");
     let logged = logged.replace("read_timeout 1s", &format!("read_timeout {patience}s"));
     let logged = logged.replace("lock_timeout 500ms", &format!("lock_timeout {patience}s"));

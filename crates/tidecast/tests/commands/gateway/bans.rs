@@ -334,7 +334,13 @@ fn a_name_that_comes_back_with_other_bytes_never_mixes_the_two() {
         assert!(fs::read(work.path("patch")).unwrap().starts_with(&sent));
 
         let condition = format!("If-Range: \"{old}\"");
-        let resumed = gateway.request("patch", &["-r", "1000-", "-H", &condition]);
+        // If it asked before the publish, it keeps that refusal for a second.
+        let resume = || gateway.request("patch", &["-r", "1000-", "-H", &condition]);
+        let mut resumed = resume();
+        if resumed.status == 404 {
+            sleep(Duration::from_millis(1500));
+            resumed = resume();
+        }
         assert_eq!((resumed.status, resumed.header("etag")), (200, &*format!("\"{new}\"")));
         assert!(resumed.body == fs::read(work.path("other")).unwrap());
     });
