@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """An edge goes on with its old keys and vote, though the hypervisor says that its machine was restored.
 
 1. Edge 0 gets a /dev of its own, in which a file stands for the VMClock device.
@@ -11,7 +10,8 @@ CONTROL=1 leaves the snapshot out.
 import struct
 from pathlib import Path
 
-from moving_lib import CONTROL, log_end, main, need, until
+from harness import CONTROL, need, until, verdict
+from harness.lab import Lab, log_end
 
 OWN_DEV = "mount -t tmpfs tmpfs /dev && ln -s $PWD/vmclock /dev/vmclock0 && exec $0 $@"
 
@@ -45,4 +45,4 @@ def case(lab):
     return code != 1 or "snapshot" not in said, f"the edge exited {code}: {said}"
 
 
-main(case)
+verdict(*case(Lab()))

@@ -1,4 +1,4 @@
-"""A build that was published --from another to edges of 0.6 can be published again once it is withdrawn.
+"""A build that was published --from another to edges of 0.5 can be published again once it is withdrawn.
 
 The studio had 0.6 then, and everything has been upgraded since. With CONTROL=1 there is no --from.
 """
@@ -10,7 +10,7 @@ from harness.folders import install, publish, up
 
 
 def body():
-    up.program = os.environ["TIDECAST_0_6"]
+    up.program = os.environ["TIDECAST_0_5"]
     up.start()
     up.program = os.environ["TIDECAST_0_6"]
     build = {"game.bin": noise(1, MB), "more.pak": noise(2, MB)}
