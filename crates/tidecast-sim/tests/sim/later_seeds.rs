@@ -57,10 +57,10 @@ fn breach_in_a_trickle(seed: u64) -> Option<Breach> {
     run(&Scenario { seed, ..scenario }, false).err()
 }
 
-const SILENT_SEED: u64 = 1223;
+const SILENT_SEED: u64 = 2026;
 
 /// A known issue: on a line that loses bursts, one edge of two dies soon after the other has been drained.
-/// About one seed in 600 shows it, and any change to a console's timing draws others. So this searches
+/// About one seed in 1,000 shows it, and any change to a console's timing draws others. So this searches
 /// onwards from the last that did.
 #[test]
 #[should_panic(expected = "Silence")]
@@ -78,11 +78,8 @@ fn a_lossy_home_is_answered_in_time_when_its_edges_fail_in_turn() {
 #[test]
 #[should_panic(expected = "WrongRow")]
 fn no_late_forgery_passes_in_a_trickle_of_multicast() {
-    let breach = |&seed: &u64| {
-        breach_in_a_trickle(seed)
-            .filter(|it| !(seed == SILENT_SEED && matches!(it, Breach::Silence { .. })))
-    };
-    for seeds in Vec::from_iter((343..1500).chain(32..343)).chunks(6) {
+    let breach = |&seed: &u64| breach_in_a_trickle(seed);
+    for seeds in Vec::from_iter((727..1500).chain(32..727)).chunks(6) {
         let breaches = tidecast_sim::in_parallel(seeds, 3, breach);
         let is_wrong = |it: &Breach| matches!(it, Breach::WrongRow { .. });
         let others = Vec::from_iter(breaches.iter().flatten().filter(|it| !is_wrong(it)));
