@@ -31,6 +31,18 @@ So the tests that keep real time mostly sleep, and need under half of the cores.
 - Earlier releases have two lanes, each with shared dependencies. Those up to 0.4 are unoptimised but for the erasure code, and later ones have level 1. Scripts that need one start last. The four upgrades from 0.1 to 0.4 now run at once, in 88 s where they took 271.
 - CI builds no debug information.
 
+## What the first whole runs showed
+
+The design above did not survive, in two ways. Both runs shared the machine with other compilers, so neither gives a time.
+
+**Idle priority does not shield a timed test on a virtual machine.** With every core busy, the hypervisor stole 5 to 12% of the time. Edges called themselves stuttering for minutes, and 19 labs never started. No priority inside the machine can help with that. So all that computes now runs first, the simulation's tests included, and the timed steps wait for it. Idle priority is kept only so that the tests' build, which is the longest chain, goes first. The work is the same either way, so this costs only the tail of the first half.
+
+**The timed tests do not mostly sleep.** Beside the scripts and the audit they took 3,000 CPU seconds in 460 s, and at times 500 threads were runnable, since each edge starts a shard for every core. Five tests, one script and one drill failed for lateness. The scripts and the audit now follow the timed tests. The packages' tests take about eight minutes of mostly waiting, and stay beside them.
+
+That gives up the aim of 12 minutes for a run that passes. The next things to try are fewer shards in the tests' edges, which should let the scripts run beside the tests again, and splitting the C library's tests, which run one at a time.
+
+Two of those tests had a race of their own. One asked a gateway again within the second for which it keeps a refusal. The other counted a cache's fetches while a late answer to a ticket could pass the cache by.
+
 ## What was set aside
 
 | Option | Why not |
