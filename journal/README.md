@@ -183,6 +183,7 @@ it is. Commit 400fe04 is version 0.1.0. The carousel is whole for the last time 
 | [Models of homes and links](models-of-homes-and-links.md), [Console disks](console-disks.md) | How near are the models of Wi-Fi, queues, neighbours and disks to real runs? |
 | [Judging links](judging-links.md) | How are links and rate control judged on inputs that they were not fitted to? |
 | [One table of stretch](table-of-stretch.md) | How are real downloads timed beside nginx and curl, on modelled disks and lines? |
+| [Rows for folders](rows-for-folders.md) | What do an install, an update and a hotfix cost beside curl and tar? |
 | [The real length](real-length.md) | How is a 48 GB download judged in seconds, and how did 0.2.0 fare? |
 | [Old against new](old-against-new.md) | Does the fountain still win with real processes? |
 | [Real lines](real-lines.md) | How was the fabric made to fail where the kernel does? |
