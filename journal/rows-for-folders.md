@@ -78,6 +78,6 @@ The libraries ran once with c84d0021, on `packs`, 940, NVMe, just after the star
 Only two rows had been tried before these runs, both of `packs`.
 
 - **The rival's copy of `debian` was always wrong.** Its archives hold only files, and the game had 28 empty folders. I first blamed Wesnoth's links to fonts, but the folders are MegaGlest's and SuperTuxKart's. `scripts/games` now deletes them. A small mock game failed before that change and passes after it, but the real one has not been run again. Delete an older `target/games/debian`.
-- **The modelled drive panicked at a read that ended 2,560 bytes into a page.** It assumed whole pages, since its sectors have 4,096 bytes. This happened in both of the new code's runs with `debian`, and in neither of 0.6's. The likely cause is a direct read into a buffer that is aligned only to 512 bytes, which Linux allows and FUSE then cuts inside a page. `DataFile::read_exact_at` can make one, in both versions, but I did not trace the request.
+- **The modelled drive panicked at a read that ended 2,560 bytes into a page.** It assumed whole pages, since its sectors have 4,096 bytes. This happened in both of the new code's runs with `debian`, and in neither of 0.6's. The likely cause is a direct read into a buffer that is aligned only to 512 bytes, which Linux allows and FUSE then cuts inside a page. `DataFile::read_exact_at` can make one, in both versions, but I did not trace the request. The drive now takes any range, though `debian` has not been run on it since.
 - **A SIGKILL of the bench leaves its loop device stuck,** since the bench itself serves the file behind it.
 - **A run of all the rows took 10 to 11 minutes,** where I had planned for six.

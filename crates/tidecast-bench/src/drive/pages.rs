@@ -9,8 +9,18 @@ const GRAIN: usize = 64;
 #[derive(Default)]
 pub struct Pages(HashMap<u64, (usize, Box<[u8]>)>);
 
+/// FUSE can cut a request inside a page, whatever the size of the loop device's sectors.
+fn is_whole_pages(offset: u64, length: usize) -> bool {
+    offset.is_multiple_of(PAGE as u64) && length.is_multiple_of(PAGE)
+}
+
 impl Pages {
     pub fn write(&mut self, offset: u64, bytes: &[u8]) {
+        if !is_whole_pages(offset, bytes.len()) {
+            let (mut pages, skipped) = self.around(offset, bytes.len());
+            pages[skipped..][..bytes.len()].copy_from_slice(bytes);
+            return self.write(offset - skipped as u64, &pages);
+        }
         for (number, page) in (offset / PAGE as u64..).zip(bytes.chunks(PAGE)) {
             let (grains, _) = page.as_chunks::<GRAIN>();
             let is_used = |grain: &[u8; GRAIN]| *grain != [0; GRAIN];
@@ -31,12 +41,25 @@ impl Pages {
     }
 
     pub fn read(&self, offset: u64, bytes: &mut [u8]) {
+        if !is_whole_pages(offset, bytes.len()) {
+            let (pages, skipped) = self.around(offset, bytes.len());
+            let length = bytes.len();
+            return bytes.copy_from_slice(&pages[skipped..][..length]);
+        }
         bytes.fill(0);
         for (number, page) in (offset / PAGE as u64..).zip(bytes.chunks_mut(PAGE)) {
             if let Some((start, used)) = self.0.get(&number) {
                 page[*start..][..used.len()].copy_from_slice(used);
             }
         }
+    }
+
+    /// The whole pages that hold a range, and where it starts in them.
+    fn around(&self, offset: u64, length: usize) -> (Vec<u8>, usize) {
+        let skipped = (offset % PAGE as u64) as usize;
+        let mut pages = vec![0; (skipped + length).next_multiple_of(PAGE)];
+        self.read(offset - skipped as u64, &mut pages);
+        (pages, skipped)
     }
 }
 
@@ -68,5 +91,16 @@ mod tests {
             pages.read(0, &mut read);
             assert!(read == plain);
         }
+    }
+
+    #[test]
+    fn a_request_may_be_cut_inside_a_page() {
+        let plain = Vec::from_iter((0..3 * PAGE).map(|at| (at % 251) as u8));
+        let (mut pages, mut read) = (Pages::default(), vec![0; plain.len()]);
+        pages.write(0, &plain[..2560]);
+        pages.write(2560, &plain[2560..]);
+        pages.read(0, &mut read[..6656]);
+        pages.read(6656, &mut read[6656..]);
+        assert!(read == plain);
     }
 }
