@@ -177,8 +177,9 @@ fn a_stock_nginx_carries_blocks_and_serves_no_revoked_console() {
         assert_eq!(status(CACHE, ticket), "500");
         origin.signal(Signal::CONT);
         wait_for("the ticket to end", || {
-            let (tried, statuses) =
-                (asked.elapsed(), [CACHE, RELAYS[0]].map(|host| status(host, ticket)));
+            // An answer that the ticket's end cuts short was served all the same.
+            let begun = |host| curl_chunk(&work, host, path, ticket, r#"curl "$@" || true"#);
+            let (tried, statuses) = (asked.elapsed(), [CACHE, RELAYS[0]].map(begun));
             last_served = statuses.contains(&"200".into()).then_some(tried).or(last_served);
             statuses == ["403"; 2]
         });
@@ -269,10 +270,15 @@ fn last_request(work: &Workdir) -> (String, String) {
 }
 
 fn chunk_status(work: &Workdir, host: u8, path: &str, ticket: &str) -> String {
+    curl_chunk(work, host, path, ticket, r#"curl "$@""#)
+}
+
+/// `script` runs curl with its arguments.
+fn curl_chunk(work: &Workdir, host: u8, path: &str, ticket: &str, script: &str) -> String {
     let url = format!("https://192.0.2.{host}:4433{path}");
     let field = format!("Authorization: {ticket}");
     let options = ["-qsk", "--noproxy", "*", "-o", "/dev/null", "-w", "%{http_code}"];
-    work.tool("curl", &[&options[..], &["-H", &field, &url]].concat())
+    work.tool("sh", &[&["-c", script, "sh"], &options[..], &["-H", &field, &url]].concat())
 }
 
 fn wait_to_be_down(work: &Workdir) {
