@@ -4,7 +4,7 @@
 //! only a statement links them: the fleet's, the studio's in an index, or the application's. Names, shared bytes and
 //! patches show nothing, since games share engines and old patches were made by guesswork.
 
-use std::rc::Rc;
+use std::sync::Arc;
 
 use tidecast_wire::ids::{Name, ObjectId};
 
@@ -27,7 +27,7 @@ enum Relation {
 /// A version of the wanted build that the folder may hold, though it does not say so.
 struct Candidate {
     statement: Statement,
-    manifest: Rc<Manifest>,
+    manifest: Arc<Manifest>,
 }
 
 impl Update<'_> {
@@ -38,7 +38,7 @@ impl Update<'_> {
         if self.journal.notes.is_binding {
             return self.admit_under_journal();
         }
-        self.start_from(Rc::default(), false);
+        self.start_from(Arc::default(), false);
         if !self.has_anything()? {
             return Ok(());
         }
@@ -245,7 +245,7 @@ impl Update<'_> {
     /// The folder is known to be this game. A guess at its version only says which hashes to look for and which
     /// patches to try.
     fn start_from_likeliest(&mut self) -> Result<()> {
-        let mut best = Rc::default();
+        let mut best = Arc::default();
         for listed in self.listed_builds() {
             let Some(Candidate { manifest, .. }) = self.candidate(listed)? else { continue };
             if is_likelier(&mut self.site.disk, &manifest, &best) {
@@ -276,7 +276,7 @@ impl Update<'_> {
         }
     }
 
-    fn start_from(&mut self, base: Rc<Manifest>, is_guess: bool) {
+    fn start_from(&mut self, base: Arc<Manifest>, is_guess: bool) {
         let journal = &mut self.journal;
         (journal.base, journal.target, journal.notes.is_guess) = (base.clone(), base, is_guess);
     }

@@ -1,6 +1,6 @@
 //! The file that exists while a folder is between two builds, and says how to go on or back.
 
-use std::rc::Rc;
+use std::sync::Arc;
 
 use minicbor::bytes::ByteVec;
 use minicbor::{Decode, Encode};
@@ -16,11 +16,11 @@ use crate::manifest::{BuildId, Manifest};
 
 #[derive(Clone, Default)]
 pub struct Journal {
-    pub target: Rc<Manifest>,
+    pub target: Arc<Manifest>,
     /// The build that the route starts from.
-    pub base: Rc<Manifest>,
+    pub base: Arc<Manifest>,
     /// The targets that were given up, of which the folder may still have files.
-    pub abandoned: Vec<Rc<Manifest>>,
+    pub abandoned: Vec<Arc<Manifest>>,
     /// As in a record, since only the target's index lists the way back from it.
     pub patches: Vec<Patch>,
     pub notes: Notes,
@@ -75,7 +75,7 @@ impl Journal {
     /// The target, and then the other builds whose files may be in the folder.
     pub fn builds(&self) -> impl Iterator<Item = &Manifest> {
         let others = [&self.base].into_iter().chain(&self.abandoned);
-        let others = others.filter(|other| !Rc::ptr_eq(other, &self.target));
+        let others = others.filter(|other| !Arc::ptr_eq(other, &self.target));
         [&self.target].into_iter().chain(others).map(|build| &**build)
     }
 
@@ -96,7 +96,7 @@ impl Journal {
     }
 
     /// `recorded` is the base of a journal that names none.
-    pub fn read(disk: &mut dyn Disk, recorded: &Rc<Manifest>) -> Result<Option<Self>> {
+    pub fn read(disk: &mut dyn Disk, recorded: &Arc<Manifest>) -> Result<Option<Self>> {
         let mut bytes = match disk.stat(JOURNAL)? {
             None => return Ok(None),
             Some(Stat::File(file)) => vec![0; file.size as usize],
@@ -118,7 +118,7 @@ impl Journal {
             journal.notes.identity = Some(Identity { build, ..Identity::default() });
             journal.notes.route.extend(title.map(|title| (journal.target.id(), title)));
         } else if let Ok((notes, builds)) = minicbor::decode::<(Notes, Vec<ByteVec>)>(&extra) {
-            let mut builds = builds.iter().map(|it| Rc::new(unpack(it).unwrap_or_default()));
+            let mut builds = builds.iter().map(|it| Arc::new(unpack(it).unwrap_or_default()));
             journal.base = builds.next().unwrap_or_default();
             (journal.abandoned, journal.notes) = (builds.collect(), notes);
             journal.has_lost_notes = false;

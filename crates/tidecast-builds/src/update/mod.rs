@@ -29,7 +29,7 @@ mod transaction;
 mod work;
 
 use std::collections::HashMap;
-use std::rc::Rc;
+use std::sync::Arc;
 
 use identity::Identity;
 use journal::{Journal, Notes};
@@ -374,7 +374,7 @@ impl<'a> Update<'a> {
         transaction.run()
     }
 
-    fn aim_at(&mut self, target: Rc<Manifest>) {
+    fn aim_at(&mut self, target: Arc<Manifest>) {
         (self.journal.target, self.journal.notes.identity) = (target, Some(self.identity.clone()));
     }
 
@@ -392,7 +392,7 @@ impl<'a> Update<'a> {
     }
 
     /// The manifest of the wanted build.
-    fn wanted(&mut self) -> Result<Rc<Manifest>> {
+    fn wanted(&mut self) -> Result<Arc<Manifest>> {
         let known = [self.journal.base.clone(), self.journal.target.clone()];
         match known.into_iter().find(|known| known.id() == self.index.build) {
             Some(known) => Ok(known),
@@ -400,9 +400,9 @@ impl<'a> Update<'a> {
         }
     }
 
-    fn fetch_manifest(&mut self, full: &Part, id: BuildId) -> Result<Rc<Manifest>> {
+    fn fetch_manifest(&mut self, full: &Part, id: BuildId) -> Result<Arc<Manifest>> {
         decode_manifest(&fetch_one(self.site.source, full, 0..full.table_at)?, None, id)
-            .map(Rc::new)
+            .map(Arc::new)
     }
 
     fn has_anything(&mut self) -> Result<bool> {

@@ -1,7 +1,7 @@
 //! Works out which frames an update applies, so that all can be on the disk before the old build goes.
 
 use std::collections::HashSet;
-use std::rc::Rc;
+use std::sync::Arc;
 
 use super::route::Route;
 use super::site::{Site, UNREADABLE};
@@ -18,8 +18,8 @@ use crate::pack::Buffers;
 pub struct Batch {
     /// The leg whose pieces they give.
     pub leg: usize,
-    pub build: Rc<Manifest>,
-    pub title: Rc<Title>,
+    pub build: Arc<Manifest>,
+    pub title: Arc<Title>,
     pub needs: Needs,
 }
 
@@ -103,7 +103,7 @@ pub fn batches(
     staged: &Staged,
     is_wanted: impl Fn(usize) -> bool,
 ) -> Result<Vec<Batch>> {
-    let batch = |leg: usize, title: &Rc<Title>, is_wanted: &dyn Fn(usize) -> bool| {
+    let batch = |leg: usize, title: &Arc<Title>, is_wanted: &dyn Fn(usize) -> bool| {
         let build = route.legs[leg].build.clone();
         Batch {
             leg,

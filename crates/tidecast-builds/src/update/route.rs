@@ -5,7 +5,7 @@
 
 use std::collections::HashSet;
 use std::ops::Range;
-use std::rc::Rc;
+use std::sync::Arc;
 
 use super::journal::Journal;
 use super::site::Site;
@@ -20,7 +20,7 @@ use crate::manifest::{BuildId, Entry, MAX_MANIFEST_BYTES, Manifest, PIECE};
 use crate::pack::{Buffers, Recipe, Table};
 
 pub struct Route {
-    pub base: Rc<Manifest>,
+    pub base: Arc<Manifest>,
     /// The last gives the target.
     pub legs: Vec<Leg>,
     /// The target's.
@@ -29,8 +29,8 @@ pub struct Route {
 
 pub struct Leg {
     pub id: BuildId,
-    pub build: Rc<Manifest>,
-    pub title: Rc<Title>,
+    pub build: Arc<Manifest>,
+    pub title: Arc<Title>,
     /// For each piece, whether the build before has it in the same place.
     pub is_unchanged: Vec<bool>,
 }
@@ -43,7 +43,7 @@ pub struct Span<'a> {
 }
 
 impl Route {
-    pub fn new(base: Rc<Manifest>, work: Work) -> Self {
+    pub fn new(base: Arc<Manifest>, work: Work) -> Self {
         Self { base, legs: Vec::new(), work }
     }
 
@@ -67,13 +67,13 @@ impl Route {
     }
 
     /// The build that it leads to so far.
-    pub fn end(&self) -> &Rc<Manifest> {
+    pub fn end(&self) -> &Arc<Manifest> {
         self.before(self.legs.len())
     }
 
     pub fn add(
         &mut self,
-        (id, build): (BuildId, Rc<Manifest>),
+        (id, build): (BuildId, Arc<Manifest>),
         part: &Part,
         table: &[u8],
     ) -> Result<()> {
@@ -153,7 +153,7 @@ impl Route {
         })
     }
 
-    fn before(&self, leg: usize) -> &Rc<Manifest> {
+    fn before(&self, leg: usize) -> &Arc<Manifest> {
         leg.checked_sub(1).map_or(&self.base, |before| &self.legs[before].build)
     }
 }

@@ -1,6 +1,6 @@
 //! What a folder states of the build that it holds.
 
-use std::rc::Rc;
+use std::sync::Arc;
 
 use super::identity::Identity;
 use super::journal::Journal;
@@ -17,7 +17,7 @@ pub struct Statement {
     pub identity: Identity,
     /// A title that gives the build, by which a fleet can tell which of its own that is.
     pub part: Option<Part>,
-    pub manifest: Option<Rc<Manifest>>,
+    pub manifest: Option<Arc<Manifest>>,
     /// Whether it was beside the folder, and so may be of another folder that had the same path.
     pub is_outside: bool,
 }
