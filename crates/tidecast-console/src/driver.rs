@@ -20,6 +20,7 @@ use crate::disk_speed::speed_of;
 use crate::intake::Intake;
 use crate::last_report;
 use crate::line::{Claim, Grant, Place, TINY_BYTES};
+use crate::progress_throttle::ProgressThrottle;
 use crate::resolver::Resolver;
 use crate::shortcut::Shortcut;
 use crate::streams::Streams;
@@ -69,6 +70,7 @@ pub(crate) struct Driver<'a> {
     decodes: usize,
     /// While the console itself holds it up, with no progress: when it next says so.
     held_up: Option<Time>,
+    throttle: ProgressThrottle,
     events_waiting: usize,
     /// How many of those the application must take before it has heard the last refusal.
     events_to_refusal: usize,
@@ -123,6 +125,7 @@ impl<'a> Driver<'a> {
             stage,
             decodes,
             held_up: None,
+            throttle: ProgressThrottle::default(),
             events_waiting,
             events_to_refusal: 0,
             memberships,
@@ -136,6 +139,7 @@ impl<'a> Driver<'a> {
     pub fn run(mut self, mut socket: Socket, control: &Control) -> Result<Summary, Error> {
         control.attach(socket.waker());
         let outcome = self.until_finished(&mut socket, control);
+        self.flush_progress();
         self.client.abandon(now());
         self.transmit(&mut socket);
         socket.flush();
@@ -181,6 +185,9 @@ impl<'a> Driver<'a> {
             }
             self.client.handle_timeout(now());
             self.take_outputs();
+            if let Some(progress) = self.throttle.poll(now()) {
+                self.pass_on(Event::Progress(progress));
+            }
             self.change_memberships(socket);
             self.follow_router(socket);
             if let Some(cause) = self.diagnosis.review(now(), || socket.multicast_path()) {
@@ -194,7 +201,8 @@ impl<'a> Driver<'a> {
             }
             let mut deadline = self.client.poll_timeout();
             let more_edges = self.resolver.deadline().filter(|_| self.is_searching);
-            deadline = [grant.begins, more_edges].into_iter().flatten().fold(deadline, Time::min);
+            let others = [grant.begins, more_edges, self.throttle.deadline()];
+            deadline = others.into_iter().flatten().fold(deadline, Time::min);
             if self.idle_since.is_some() && grant.is_crowded {
                 deadline = now();
             } else if waiting {
@@ -341,6 +349,7 @@ impl<'a> Driver<'a> {
         if was_idle == is_idle {
             let warning = self.client.warn_of_expiry(now());
             self.take_outputs();
+            self.flush_progress();
             self.exchange_jobs();
             let until = now() + if is_idle { LONG_SLEEP } else { SLOT_POLL };
             let until = [warning, self.held_up].into_iter().flatten().fold(until, Time::min);
@@ -420,6 +429,22 @@ impl<'a> Driver<'a> {
             tracing::debug!(?event);
         }
         (self.observer)(&event);
+        let Event::Progress(progress) = event else {
+            self.flush_progress();
+            return self.pass_on(event);
+        };
+        if let Some(progress) = self.throttle.offer(now(), progress) {
+            self.pass_on(Event::Progress(progress));
+        }
+    }
+
+    fn flush_progress(&mut self) {
+        if let Some(progress) = self.throttle.flush(now()) {
+            self.pass_on(Event::Progress(progress));
+        }
+    }
+
+    fn pass_on(&mut self, event: Event) {
         // An install could take a build for a version of the wrong game without its lineage.
         if self.events_waiting < MAX_EVENTS || matches!(event, Event::Lineage(_)) {
             self.events_waiting += 1;

@@ -22,6 +22,7 @@ mod line;
 mod long_call;
 mod page_cache;
 mod paused;
+mod progress_throttle;
 #[doc(hidden)]
 pub mod proof;
 mod resolver;
