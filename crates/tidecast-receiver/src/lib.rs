@@ -14,6 +14,7 @@ mod edge_fault;
 mod event;
 mod https;
 mod link_news;
+mod link_part;
 mod membership;
 mod outbox;
 mod path;

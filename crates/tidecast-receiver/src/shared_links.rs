@@ -1,20 +1,19 @@
 //! Turns the edge's advice on the console's links into what rate control acts on.
 
-use std::time::Duration;
-
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use tidecast_wire::ids::ChannelIndex;
 use tidecast_wire::message::ChannelStatus;
 use tidecast_wire::time::Time;
 
+use crate::link_part::LinkPart;
 use crate::policy::{LinkWord, Menu};
 use crate::tuning::{DOUBT, HEAVY_LOSS};
 
 pub(crate) struct SharedLinks {
     /// Whether advice has come since the last turn.
     has_news: bool,
-    full_until: Time,
+    pub part: LinkPart,
     /// Until when the edge has told the console to hold off.
     pub held_until: Time,
     /// Until when a lower-effort class counts as starved.
@@ -29,10 +28,10 @@ pub(crate) struct SharedLinks {
 impl SharedLinks {
     pub fn new(seed: u64) -> Self {
         let mut rng = SmallRng::seed_from_u64(!seed);
-        let (full_until, held_until, starved_until, last_turn) = Default::default();
+        let (part, held_until, starved_until, last_turn) = Default::default();
         Self {
             has_news: true,
-            full_until,
+            part,
             held_until,
             starved_until,
             gaps_left: rng.random(),
@@ -46,7 +45,7 @@ impl SharedLinks {
     }
 
     pub fn is_full(&self) -> bool {
-        self.last_turn < self.full_until
+        self.last_turn < self.part.during.end
     }
 
     /// Whether neighbours have lately left a lower-effort class far less than its channels.
@@ -63,11 +62,11 @@ impl SharedLinks {
         channel: ChannelIndex,
     ) -> LinkWord {
         let (advice, open) = (status.advice, status.open(channel));
-        let (elapsed, loss) =
-            (now - std::mem::replace(&mut self.last_turn, now), f64::from(advice.lost) / 1e3);
+        let elapsed = now - std::mem::replace(&mut self.last_turn, now);
         if std::mem::take(&mut self.has_news) {
-            self.full_until = now + Duration::from_millis(advice.full_ms.into());
+            self.part = LinkPart::new(now, &advice);
         }
+        let loss = self.part.loss;
         if advice.lower_effort && self.is_full() && loss > HEAVY_LOSS {
             self.starved_until = now + DOUBT;
         }

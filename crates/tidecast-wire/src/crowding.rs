@@ -116,6 +116,12 @@ pub struct LinkAdvice {
     /// While a link is full, the thousandths that it was last found to lose.
     #[cbor(n(8), default, skip_if = "is_default")]
     pub lost: u16,
+    /// The queue that it was last found to have, in milliseconds.
+    #[cbor(n(9), default, skip_if = "is_default")]
+    pub queue_ms: u16,
+    /// For how many milliseconds it has had that loss or queue already.
+    #[cbor(n(10), default, skip_if = "is_default")]
+    pub age_ms: u16,
 }
 
 /// Whether a field need not be sent.

@@ -358,6 +358,8 @@ impl Attachment {
             self.full_until = self.full_until.max(full_until);
             if now < outlook.judged.until + CALM_REPORTS {
                 advice.lost = advice.lost.max((1e3 * (1.0 - outlook.judged.share)) as u16);
+                (advice.queue_ms, advice.age_ms) =
+                    (advice.queue_ms.max(outlook.judged.queue_ms), 1500);
             }
             opening = std::array::from_fn(|channel| opening[channel].min(here[channel]));
             self.has_spare_unicast &= state.has_spare_unicast();

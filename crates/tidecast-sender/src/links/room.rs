@@ -79,6 +79,7 @@ pub(super) struct Estimate {
 pub(super) struct Judged {
     pub until: Time,
     pub share: f64,
+    pub queue_ms: u16,
 }
 
 impl Judged {
@@ -220,8 +221,10 @@ impl Room {
 
     /// If cuts don't end the trouble, it is the lines' own. So a verdict that is not firm counts only
     /// if it is the first for long, or one of two after a firm one, or if the last cut has helped.
-    fn believes(&mut self, now: Time, Verdict { share, is_firm, has_queue, .. }: Verdict) -> bool {
-        let before = std::mem::replace(&mut self.judged, Judged { until: now + SETTLING, share });
+    fn believes(&mut self, now: Time, verdict: Verdict) -> bool {
+        let Verdict { share, is_firm, has_queue, queue_ms, .. } = verdict;
+        let before =
+            std::mem::replace(&mut self.judged, Judged { until: now + SETTLING, share, queue_ms });
         let has_helped =
             1.0 - share < (1.0 - before.share) / 3.0 && now - self.cut_until < SETTLING;
         // Lines that are all a little too slow look the same, so consoles get a first turn at that.
@@ -254,7 +257,8 @@ impl Room {
         // Several edges make the same cut within moments.
         if let Some(carried) = estimate.cut_at.filter(|_| at + SETTLING > self.cut_until + SWEEP) {
             self.cut_until = at + SETTLING;
-            self.judged = Judged { until: self.cut_until, share: f64::from(carried) / 1e3 };
+            self.judged =
+                Judged { until: self.cut_until, share: f64::from(carried) / 1e3, ..self.judged };
             self.full_until = self.full_until.max(at + self.spell());
         }
     }
@@ -271,8 +275,14 @@ mod tests {
             now += SETTLING;
             let load_bps = room.bps(now) as f64;
             let share = share(load_bps);
-            let verdict =
-                Verdict { share, least_bps: 0.0, is_firm: true, has_queue: true, branches: 8 };
+            let verdict = Verdict {
+                share,
+                least_bps: 0.0,
+                is_firm: true,
+                has_queue: true,
+                queue_ms: 30,
+                branches: 8,
+            };
             room.note_verdict(now, verdict, load_bps);
             room.confirm(now);
         }
@@ -294,8 +304,14 @@ mod tests {
     /// The room of a link that was cut, 8 s after a trial got 22 Mbit/s through and the next met a limit.
     fn room_after_trials(first_met_limit: bool, limit_bps: u64) -> u64 {
         let (mut room, cut) = (Room::new(65_000_000, false), Time::default() + CROWDED);
-        let verdict =
-            Verdict { share: 0.5, least_bps: 0.0, is_firm: true, has_queue: true, branches: 8 };
+        let verdict = Verdict {
+            share: 0.5,
+            least_bps: 0.0,
+            is_firm: true,
+            has_queue: true,
+            queue_ms: 30,
+            branches: 8,
+        };
         room.note_verdict(cut, verdict, 25e6);
         let tried = cut + SETTLING;
         room.raise(tried, 22_000_000, first_met_limit);

@@ -70,6 +70,7 @@ pub(super) struct Verdict {
     pub is_firm: bool,
     /// Whether any sees one. Otherwise the link may lose as much at any load.
     pub has_queue: bool,
+    pub queue_ms: u16,
     /// How many branches agree.
     pub branches: usize,
 }
@@ -151,6 +152,7 @@ pub(super) fn verdict<'a>(
 
     let queued = &troubled[troubled.partition_point(|it| it.queue_ms == 0)..];
     let usual = queued.get(queued.len() / 2).map_or(0.0, |it| f64::from(it.queue_ms));
+    let queue_ms = usual as u16;
     let alike =
         queued.iter().filter(|it| (f64::from(it.queue_ms) - usual).abs() < ALIKE * usual).count();
     let share = |it: &BranchEvidence| f64::from(it.carried.min(1000)) / 1e3;
@@ -172,6 +174,7 @@ pub(super) fn verdict<'a>(
         least_bps,
         is_firm,
         has_queue: alike > 0,
+        queue_ms,
         branches: troubled.len(),
     })
 }

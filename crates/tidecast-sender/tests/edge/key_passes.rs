@@ -242,6 +242,8 @@ fn a_request_pays_for_the_longest_answer() {
             is_crowded: true,
             lower_effort: true,
             lost: u16::MAX,
+            queue_ms: u16::MAX,
+            age_ms: u16::MAX,
         },
     }))]);
     for (has, keys) in [(Some(2), sources + key), (None, announcement + 3 * key)] {
