@@ -162,10 +162,27 @@ pub enum Rejection {
     /// The list of branches is full.
     #[error("the fleet has {MAX_BRANCHES} branches, which is the limit")]
     TooManyBranches,
+    /// A title of a lost history has no name to return to.
+    #[error(transparent)]
+    Stranded(StrandedTitle),
     /// Any other reason, such as that an edge has no room for the edit. Every format can hold this one.
     #[error("{0}")]
     #[serde(rename = "NoRoom")]
     InWords(String),
+}
+
+/// A publish that was confirmed once, and can't return.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[error(
+    "{name}, with the hash {object}, was published in a history that the fleet has lost. It can't return, as {cause}"
+)]
+pub struct StrandedTitle {
+    /// Its name.
+    pub name: Name,
+    /// Its bytes.
+    pub object: ObjectId,
+    /// What has its name now, in words.
+    pub cause: String,
 }
 
 /// The fleet's history has yet to reach the format that something needs.

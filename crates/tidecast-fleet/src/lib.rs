@@ -27,7 +27,7 @@ pub use archive::following::Following;
 pub use archive::{Archive, ArchiveError, Move, Relocation};
 pub use codec::Malformed;
 pub use copy::{COPY_FILE, LocalCopy};
-pub use error::{Error, OldFormat, Rejection};
+pub use error::{Error, OldFormat, Rejection, StrandedTitle};
 pub use fleet::Fleet;
 pub use format::Format;
 pub use history::chain::{BadEntry, Chain};

@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 use tidecast_wire::ids::{EdgeId, Name};
 
+use crate::error::StrandedTitle;
 use crate::format::Format;
 use crate::history::entry::ArchiveId;
 use crate::history::lists::RestOfList;
@@ -69,6 +70,9 @@ pub struct FleetStatus {
     /// The long lists of consoles of which its history has only some parts.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub unfinished_lists: Vec<RestOfList>,
+    /// The titles that were brought back from a lost history, and could not return.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub stranded_titles: Vec<StrandedTitle>,
     /// The latest archive that it has heard of.
     pub archive: ArchiveId,
     /// Whether its history is known to be that archive's. A seeding may have put another there.

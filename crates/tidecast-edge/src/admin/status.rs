@@ -342,8 +342,16 @@ impl Status {
                 rest.last.as_str()
             )
         });
+        let stranded = best.into_iter().flat_map(|view| &view.stranded_titles).map(|title| {
+            format!(
+                "{title}. Have it published under another name. To end this warning, then withdraw {0}, \
+                 or publish or set again what is named {0} now",
+                title.name
+            )
+        });
         archive
             .chain(lists)
+            .chain(stranded)
             .chain(self.unfinished_upgrade())
             .chain(sites.map(vital_site_warning))
             .chain(unlisted)

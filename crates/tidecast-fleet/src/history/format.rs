@@ -86,6 +86,7 @@ impl Rejection {
             | Self::NotABuild(_)
             | Self::TooManyBranches
             | Self::InWords(_) => Format::V0_6,
+            Self::Stranded(_) => Format::V0_7,
         }
     }
 }

@@ -26,6 +26,7 @@ mod rules;
 pub mod seal;
 pub mod since;
 pub mod state;
+mod stranded;
 mod studios;
 #[cfg(test)]
 mod tests;

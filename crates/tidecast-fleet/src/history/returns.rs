@@ -117,6 +117,7 @@ impl State {
         seen: u64,
         groups: Option<GroupRange>,
     ) -> Result<Edit, Rejection> {
+        self.check_stranded(&name, &title)?;
         let subject = Subject::Title(name.clone());
         let is_replaced = |build| self.guard.last(&Subject::Title(build)).grant > seen;
         let is_up = self.catalogue.titles.get(&name).is_some_and(|it| !it.withdrawn);

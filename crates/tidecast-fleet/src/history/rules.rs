@@ -88,6 +88,7 @@ impl State {
             }
             // An interrupted publish leaves parts with no index.
             Edit::Withdraw(name) if catalogue.is_build(name) => Ok(()),
+            Edit::Withdraw(name) if self.stranded.get(name).is_some() => Ok(()),
             Edit::Withdraw(name) => title(name).map(drop),
             Edit::Reschedule(name, _) => {
                 refuse_if(title(name)?.withdrawn, Rejection::Withdrawn(name.clone()))

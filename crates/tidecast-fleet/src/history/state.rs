@@ -20,7 +20,7 @@ use super::guard::Guard;
 use super::memory::SpareMemory;
 use super::roster::Members;
 use super::since::Since;
-use crate::error::Rejection;
+use crate::error::{Rejection, StrandedTitle};
 use crate::format::Format;
 
 /// The result of applying a chain. Clones share what they have in common.
@@ -71,6 +71,8 @@ pub struct State {
     /// The slot of each title's last [missed](Self::miss) withdrawal, and that of its last such embargo, with the end of it.
     pub(super) missed_withdrawals: MapS<Name, u64>,
     pub(super) missed_embargoes: MapS<Name, (u64, u64)>,
+    /// The titles that could not return, until a command settles each.
+    pub(super) stranded: MapS<Name, StrandedTitle>,
     /// The ID that the next verdict has if it goes with one that was reinstated.
     sequel: Option<u64>,
     /// The slot in which each edit was decided, by its stamp's ID, with any refusal.
@@ -157,6 +159,7 @@ impl State {
         {
             self.last_ban = slot;
         }
+        self.note_stranded(verdict);
         let is_sequel = self.sequel == Some(id);
         self.sequel = (is_sequel || matches!(verdict, Verdict::Reinstated(_))).then(|| next_id(id));
         match verdict {

@@ -159,6 +159,7 @@ impl Node {
             waiting_for: self.waiting_for(now),
             epoch: epoch.map(|epoch| epoch.sequence),
             unfinished_lists: self.chain.unfinished_lists(),
+            stranded_titles: self.chain.state().stranded_titles(),
             applied: self.chain.head().slot,
             format: self.format(),
             edges_to_upgrade: self.edges_to_upgrade(now),
