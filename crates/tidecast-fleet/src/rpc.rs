@@ -39,12 +39,13 @@ pub async fn receive<T: DeserializeOwned>(stream: &mut RecvStream) -> Result<T, 
     receive_within(stream, MAX_MESSAGE).await
 }
 
-/// The same however long it takes, unless no byte comes for `stall`.
+/// Receives one message of at most `limit` bytes however long it takes, unless no byte comes for `stall`.
 pub async fn receive_steadily<T: DeserializeOwned>(
     stream: &mut RecvStream,
+    limit: usize,
     stall: Duration,
 ) -> Result<T, Error> {
-    let length = timeout(stall, receive_length(stream, MAX_MESSAGE)).await;
+    let length = timeout(stall, receive_length(stream, limit)).await;
     receive_body(stream, length.map_err(|elapsed| Error::Stream(elapsed.into()))??, stall).await
 }
 

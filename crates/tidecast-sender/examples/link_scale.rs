@@ -116,7 +116,7 @@ fn catalogue(access_links: usize) -> (Catalogue, Provider) {
                 (Some(1 + access / LINKS_PER_REGION), 4 * GBIT, vec![prefix])
             }
         };
-        let (name, parent) = (index.to_string().parse().unwrap(), parent.map(|p| p as u16));
+        let (name, parent) = (index.to_string().parse().unwrap(), parent.map(|p| p as u32));
         Link { name, parent, rate_bps, prefixes, multicast: true, lower_effort: false }
     };
     let (slowest_line_bps, fastest_line_bps) = (GBIT / 40, GBIT);

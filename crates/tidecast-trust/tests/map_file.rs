@@ -115,8 +115,8 @@ fn the_limits_are_enforced() {
     assert!(parse(&generated(MAX_DEPTH - 1, 0, |link| link - 1)).is_ok());
     for (text, cause) in [
         (generated(MAX_DEPTH, 0, |link| link - 1), "more than 16 links from the edges"),
-        (generated(MAX_LINKS, 0, |_| 0), "at most 16384 links"),
-        (generated(3, 50_000, |_| 0), "at most 131072 prefixes"),
+        (generated(MAX_LINKS, 0, |_| 0), "at most 200000 links"),
+        (generated(9, 60_000, |_| 0), "at most 524288 prefixes"),
     ] {
         assert!(parse(&text).unwrap_err().contains(cause), "{cause}");
     }

@@ -231,7 +231,7 @@ fn map() -> Outcome<NetworkMap> {
             None => ((index > 0).then_some(0), Vec::new()),
             Some(access) => {
                 let prefix = format!("{}/22", address_of(access)).parse()?;
-                (Some((1 + access % METROS) as u16), vec![prefix])
+                (Some((1 + access % METROS) as u32), vec![prefix])
             }
         };
         let name = format!("link-{index}").parse()?;

@@ -2,6 +2,7 @@
 
 use tidecast_fleet::{Format, Genesis, Members, OldFormat};
 use tidecast_wire::catalogue::Title;
+use tidecast_wire::network_map::{Description, Link, NetworkMap};
 use tidecast_wire::studio::Studio;
 use tidecast_wire::time::Time;
 
@@ -231,4 +232,28 @@ fn a_lost_publish_that_waits_for_the_format_is_not_overtaken_by_its_own_withdraw
     upgrade(&mut fleet, [2]);
     assert!(fleet.run_until(s(10.0), |fleet| lists_it(fleet, 2)));
     assert!(fleet.node(2).chain().state().catalogue.titles.values().all(|title| title.withdrawn));
+}
+
+fn map_of(links: u32) -> Edit {
+    let link = |index: u32| Link {
+        name: index.to_string().parse().unwrap(),
+        parent: (index > 0).then_some(0),
+        rate_bps: 1,
+        prefixes: Vec::new(),
+        multicast: true,
+        lower_effort: false,
+    };
+    let links = (0..links).map(link).collect();
+    let description = Description { slowest_line_bps: 1, fastest_line_bps: 1, links };
+    Edit::SetNetwork(NetworkMap::try_from(description).unwrap().into())
+}
+
+#[test]
+fn a_map_that_version_0_6_could_not_hold_waits_for_the_last_edge() {
+    let mut fleet = old_fleet(3);
+    upgrade(&mut fleet, [0, 1]);
+    fleet.confirm(map_of(16_384));
+    assert!(matches!(fleet.edit(0, map_of(16_385)), Err(Error::OldFormat(_))));
+    upgrade(&mut fleet, [2]);
+    fleet.confirm(map_of(16_385));
 }

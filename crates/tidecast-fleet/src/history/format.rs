@@ -5,6 +5,7 @@
 //! field must also be left out of the encoding while it has its default, since an earlier build stops at it.
 
 use tidecast_wire::catalogue::Title;
+use tidecast_wire::network_map::NetworkMap;
 
 use super::command::{Command, Intent};
 use super::edit::Edit;
@@ -20,12 +21,11 @@ impl Edit {
         match self {
             Self::Publish(_, title) => format_of_title(title),
             Self::AddStudio { studio: _, in_place_of: _ } => Format::V0_7,
+            Self::SetNetwork(map) | Self::SeedNetwork(map) => format_of_map(map),
             Self::Withdraw(_)
             | Self::Reschedule(..)
             | Self::Revoke(_)
             | Self::Unrevoke(_)
-            | Self::SetNetwork(_)
-            | Self::SeedNetwork(_)
             | Self::AddTokenKeys(_)
             | Self::RemoveTokenKey(_)
             | Self::SeedTokenKeys(_)
@@ -37,6 +37,14 @@ impl Edit {
             Self::GiveProduct(..) => Format::V0_7,
         }
     }
+}
+
+/// Version 0.6 has lower limits, in which a repeater counts as two prefixes.
+fn format_of_map(map: &NetworkMap) -> Format {
+    let fits = map.indices().len() <= 16_384
+        && map.relays().len() <= 2048
+        && map.prefixes() + 2 * map.repeaters().len() <= 131_072;
+    if fits { Format::V0_6 } else { Format::V0_7 }
 }
 
 fn format_of_title(title: &Title) -> Format {

@@ -72,7 +72,7 @@ impl Census {
         for link in map.indices() {
             if let Some(own) = read(&self.links, &map.link(link).name) {
                 for above in map.path(link) {
-                    below[usize::from(above)].get_or_insert_default().add(&own);
+                    below[above as usize].get_or_insert_default().add(&own);
                 }
             }
         }

@@ -58,7 +58,7 @@ impl Homes {
     pub(super) fn better_edge(&self, link: LinkIndex, loads: &EdgeLoads) -> Option<EdgeId> {
         let (me, limit, loads) = (loads.me?, loads.limit as f64, &loads.connections);
         let edges = loads.len() as f64;
-        let count = (self.0[usize::from(link)].1 * edges / LARGEST_PIECE).ceil() as usize;
+        let count = (self.0[link as usize].1 * edges / LARGEST_PIECE).ceil() as usize;
         // This is asked at every report, and nearly every console is at home already.
         let mine = self.rank(link, me);
         loads.keys().filter(|edge| self.rank(link, **edge) < mine).nth(count.checked_sub(1)?)?;
@@ -73,7 +73,7 @@ impl Homes {
     }
 
     fn rank(&self, link: LinkIndex, edge: EdgeId) -> Reverse<u64> {
-        Reverse(XxHash3_64::oneshot_with_seed(self.0[usize::from(link)].0, &edge.0.to_le_bytes()))
+        Reverse(XxHash3_64::oneshot_with_seed(self.0[link as usize].0, &edge.0.to_le_bytes()))
     }
 }
 
@@ -84,8 +84,8 @@ mod tests {
     use super::*;
 
     /// The homes of a backbone, which is link 0, and so many equal links below it.
-    fn homes(links: u16) -> Homes {
-        let link = |index: u16| Link {
+    fn homes(links: LinkIndex) -> Homes {
+        let link = |index: LinkIndex| Link {
             name: index.to_string().parse().unwrap(),
             parent: (index > 0).then_some(0),
             rate_bps: 1,

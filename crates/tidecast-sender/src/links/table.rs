@@ -147,11 +147,11 @@ impl LinkTable {
     }
 
     pub(super) fn state(&self, index: LinkIndex) -> MutexGuard<'_, LinkState> {
-        lock(&self.states[usize::from(index)])
+        lock(&self.states[index as usize])
     }
 
     pub(super) fn version(&self, index: LinkIndex) -> u32 {
-        self.versions[usize::from(index)].load(Relaxed)
+        self.versions[index as usize].load(Relaxed)
     }
 
     /// Changes whenever a link, or one above it, has news.
@@ -161,11 +161,11 @@ impl LinkTable {
     }
 
     pub(super) fn note_news(&self, index: LinkIndex) {
-        self.versions[usize::from(index)].fetch_add(1, Relaxed);
+        self.versions[index as usize].fetch_add(1, Relaxed);
     }
 
     pub(super) fn has(&self, index: LinkIndex) -> bool {
-        usize::from(index) < self.states.len()
+        (index as usize) < self.states.len()
     }
 
     pub(super) fn cost_of(&self, title: &Title, stack: Stack) -> Arc<TitleCost> {

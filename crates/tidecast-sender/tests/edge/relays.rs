@@ -38,7 +38,7 @@ fn key_and_credential(relay: usize) -> (RelayKey, String) {
 }
 
 /// A relay with a port of so many lines, at link 0 (the backbone) or 1 (the consoles' own).
-fn relay(index: usize, link: u16, lines: u64) -> Relay {
+fn relay(index: usize, link: u32, lines: u64) -> Relay {
     Relay {
         name: index.to_string().parse().unwrap(),
         link,

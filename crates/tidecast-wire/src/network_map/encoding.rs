@@ -2,7 +2,7 @@
 //!
 //! It is one CBOR array: the version, the slowest and the fastest line, and the links. A link is an
 //! array of its name, parent, rate, [`Forwarding`] and prefixes. A prefix is a byte string of 4 or
-//! 16 address bytes and a length. With no field names, the largest map takes under 4 MB.
+//! 16 address bytes and a length.
 //!
 //! That is version 1. A map with relays is an array of the number 2, its links as a byte string of
 //! version 1, and its relays. A map with repeaters is the same with the number 3, and then those.
@@ -148,10 +148,12 @@ mod tests {
 
     use super::*;
     use crate::network_map::relays::MAX_CACHES;
-    use crate::network_map::{MAX_LINK_NAME, MAX_LINKS, MAX_PREFIXES, MAX_RELAYS, MAX_REPEATERS};
+    use crate::network_map::{
+        MAX_LINK_NAME, MAX_LINKS, MAX_MAP_BYTES, MAX_PREFIXES, MAX_RELAYS, MAX_REPEATERS,
+    };
 
     #[test]
-    fn the_largest_map_takes_under_4_mb_and_reads_back() {
+    fn the_largest_map_is_within_its_bound_and_reads_back() {
         let prefix = |n: usize| Prefix::from(IpAddr::from(Ipv6Addr::from_bits(!(n as u128))));
         let link = |index: usize| Link {
             name: format!("{index:MAX_LINK_NAME$}").parse().unwrap(),
@@ -166,7 +168,6 @@ mod tests {
         let description = Description { slowest_line_bps: 1, fastest_line_bps: 2, links };
         let map = NetworkMap::try_from(description).unwrap();
         let bytes = Bytes::from(map.clone());
-        assert!(bytes.len() < 4_000_000, "{}", bytes.len());
         assert!(NetworkMap::try_from(bytes.slice(..1000)).is_err());
         assert!(NetworkMap::try_from(bytes) == Ok(map.clone()));
 
@@ -189,12 +190,11 @@ mod tests {
 
         let mut description = map.description.clone();
         description.links.iter_mut().for_each(|link| link.multicast = true);
-        description.links[..2 * MAX_REPEATERS].iter_mut().for_each(|link| _ = link.prefixes.pop());
         let repeater = |index| (MAX_LINKS as LinkIndex - 1, relay(index).ipv6_address.unwrap());
         let map = NetworkMap::try_from(description).unwrap().with_relays(map.relays().to_vec());
         let map = map.unwrap().with_repeaters((0..MAX_REPEATERS).map(repeater).collect()).unwrap();
         let bytes = Bytes::from(map.clone());
-        assert!(bytes.len() < 4 << 20, "{}", bytes.len());
+        assert!(bytes.len() < MAX_MAP_BYTES, "{}", bytes.len());
         assert!(NetworkMap::try_from(bytes) == Ok(map));
     }
 }

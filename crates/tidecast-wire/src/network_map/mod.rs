@@ -21,18 +21,20 @@ use crate::catalogue::Provider;
 use crate::ids::Name;
 
 /// The most links in a map.
-pub const MAX_LINKS: usize = 1 << 14;
+pub const MAX_LINKS: usize = 200_000;
 /// The most prefixes in a map.
-pub const MAX_PREFIXES: usize = 1 << 17;
+pub const MAX_PREFIXES: usize = 1 << 19;
 /// The most links between the edges and a console. Each join and fetch is checked against them all.
 pub const MAX_DEPTH: usize = 16;
 /// The longest name of a link, in bytes. It keeps the largest map within one entry of the log.
 pub const MAX_LINK_NAME: usize = 64;
+/// No map takes more bytes than this in an entry or a call.
+pub const MAX_MAP_BYTES: usize = 32 << 20;
 /// The code point of the lower-effort class (RFC 8622).
 pub const LOWER_EFFORT_DSCP: u8 = 1;
 
 /// A link's place in its map's list of links.
-pub type LinkIndex = u16;
+pub type LinkIndex = u32;
 
 /// A checked tree of links, and the addresses below each.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -143,6 +145,11 @@ impl NetworkMap {
         self.has_lower_effort
     }
 
+    /// How many prefixes its links have.
+    pub fn prefixes(&self) -> usize {
+        self.by_prefix.len()
+    }
+
     /// The index of every link.
     pub fn indices(&self) -> Range<LinkIndex> {
         0..self.description.links.len() as LinkIndex
@@ -150,7 +157,7 @@ impl NetworkMap {
 
     /// One of its links.
     pub fn link(&self, index: LinkIndex) -> &Link {
-        &self.description.links[usize::from(index)]
+        &self.description.links[index as usize]
     }
 
     /// The link with the longest prefix that holds `address`, or the root if there is none.
@@ -243,7 +250,7 @@ fn check_links(links: &[Link]) -> Result<(), MapError> {
             let cause = format!("\"{name}\" has no multicast to carry in a lower-effort class");
             return fault(Part::Name(place), cause);
         }
-        if parent.is_some_and(|parent| usize::from(parent) >= links.len()) {
+        if parent.is_some_and(|parent| parent as usize >= links.len()) {
             return fault(Part::Parent(place), format!("the parent of \"{name}\" is not a link"));
         }
     }
@@ -254,7 +261,7 @@ fn check_links(links: &[Link]) -> Result<(), MapError> {
 fn find_root(links: &[Link]) -> Result<LinkIndex, MapError> {
     let mut root = None;
     for (place, Link { name, parent, .. }) in links.iter().enumerate() {
-        let above = std::iter::successors(*parent, |index| links[usize::from(*index)].parent);
+        let above = std::iter::successors(*parent, |index| links[*index as usize].parent);
         let above: Vec<_> = above.take(MAX_DEPTH).collect();
         if above.len() == MAX_DEPTH {
             let cause = if above.iter().collect::<BTreeSet<_>>().len() < MAX_DEPTH {
@@ -277,7 +284,7 @@ fn index_prefixes(links: &[Link]) -> Result<BTreeMap<Prefix, LinkIndex>, MapErro
     let mut by_prefix = BTreeMap::new();
     for (index, link) in (0..).zip(links) {
         for (place, prefix) in link.prefixes.iter().enumerate() {
-            let part = Part::Prefix(usize::from(index), place);
+            let part = Part::Prefix(index as usize, place);
             let network = prefix.trunc();
             if *prefix != network {
                 return fault(part, format!("{prefix} has host bits set: is {network} meant?"));
@@ -286,7 +293,7 @@ fn index_prefixes(links: &[Link]) -> Result<BTreeMap<Prefix, LinkIndex>, MapErro
                 return fault(part, format!("{prefix} holds IPv4 addresses: write it as IPv4"));
             }
             if let Some(other) = by_prefix.insert(*prefix, index) {
-                let other = &links[usize::from(other)].name;
+                let other = &links[other as usize].name;
                 return fault(part, format!("{prefix} is already below \"{other}\""));
             }
             if by_prefix.len() > MAX_PREFIXES {

@@ -10,7 +10,7 @@ use crate::ids::{ConsoleId, Name};
 use crate::relay::RelayKey;
 
 /// The most relays in a map.
-pub const MAX_RELAYS: usize = 2048;
+pub const MAX_RELAYS: usize = 8192;
 /// The most caches that have one origin, so that they fit in its report.
 pub(super) const MAX_CACHES: usize = 256;
 

@@ -2,12 +2,10 @@
 
 use std::net::SocketAddr;
 
-use super::{LinkIndex, MAX_PREFIXES, MapError, NetworkMap, Part, encoding, fault, is_unreachable};
+use super::{LinkIndex, MapError, NetworkMap, Part, encoding, fault, is_unreachable};
 
 /// The most repeaters in a map, counting one that is at several links once for each.
 pub const MAX_REPEATERS: usize = 4096;
-/// A repeater takes the room of this many prefixes, so the largest map still fits one entry of the log.
-const PREFIXES_EACH: usize = 2;
 
 /// The link at whose lower end an AMT relay sits, and where consoles reach it.
 pub type Repeater = (LinkIndex, SocketAddr);
@@ -18,8 +16,6 @@ impl NetworkMap {
         for (place, &(link, address)) in repeaters.iter().enumerate() {
             let cause = if place == MAX_REPEATERS {
                 format!("a map has at most {MAX_REPEATERS} repeaters")
-            } else if self.by_prefix.len() + PREFIXES_EACH * (place + 1) > MAX_PREFIXES {
-                format!("a map has at most {MAX_PREFIXES} prefixes, and a repeater counts as two")
             } else if is_unreachable(&address) {
                 format!("{address} is not an address at which a repeater can be reached")
             } else if !self.indices().contains(&link) {
@@ -37,6 +33,11 @@ impl NetworkMap {
         repeaters.sort();
         repeaters.dedup();
         Ok(Self { digest: encoding::digest(&self.description, &repeaters), repeaters, ..self })
+    }
+
+    /// Its repeaters, in order of their links.
+    pub fn repeaters(&self) -> &[Repeater] {
+        &self.repeaters
     }
 
     /// The repeaters at the lower end of a link.

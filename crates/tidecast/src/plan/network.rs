@@ -86,7 +86,7 @@ impl Network {
         });
         let mut network = Self { flows: Vec::new(), links: Vec::new(), cost, most_layers };
         let mut has_consoles = vec![false; map.indices().len()];
-        map.access_links().for_each(|index| has_consoles[usize::from(index)] = true);
+        map.access_links().for_each(|index| has_consoles[index as usize] = true);
         // From the root down, the paths of a link's descendants all begin with its own.
         let mut order = Vec::from_iter(map.indices());
         order.sort_by_cached_key(|index| {
@@ -95,12 +95,12 @@ impl Network {
         let mut children = vec![Vec::<usize>::new(); order.len()];
         for (place, index) in order.into_iter().enumerate() {
             let (link, start) = (map.link(index), network.flows.len());
-            if has_consoles[usize::from(index)] {
+            if has_consoles[index as usize] {
                 network.flows.extend(flows());
             }
-            link.parent.into_iter().for_each(|parent| children[usize::from(parent)].push(place));
+            link.parent.into_iter().for_each(|parent| children[parent as usize].push(place));
             let (children, end) =
-                (std::mem::take(&mut children[usize::from(index)]), network.flows.len());
+                (std::mem::take(&mut children[index as usize]), network.flows.len());
             let has_multicast = map.gets_multicast(index);
             let mut opening = Opening::default();
             opening[0] = if has_multicast { network.cost.layers() } else { 0 };

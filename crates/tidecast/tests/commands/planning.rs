@@ -145,9 +145,9 @@ fn no_time_is_promised_that_a_full_link_or_port_forbids() {
 fn no_more_relays_are_advised_than_a_map_holds() {
     let crowd = "--consoles 100000 --over 0s --without-multicast 100 --relay-rate 1Gbit";
     let answer = plan(&with_west("rate = '10Gbit'"), crowd);
-    assert_eq!(answer["relay_rate_bps"], 8_000_000_000_u64);
-    assert_near(&answer["relays_to_add"], 100_000.0 * 97e6 / (0.9 * 8e9));
-    assert!(answer["warnings"].to_string().contains("at most 2048 relays"), "{answer}");
+    assert_eq!(answer["relay_rate_bps"], 2_000_000_000_u64);
+    assert_near(&answer["relays_to_add"], 100_000.0 * 97e6 / (0.9 * 2e9));
+    assert!(answer["warnings"].to_string().contains("at most 8192 relays"), "{answer}");
 }
 
 #[test]

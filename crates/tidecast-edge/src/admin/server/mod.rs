@@ -15,6 +15,7 @@ use tidecast_trust::{Certificate, EdgeConfig, KeySearch, Role};
 use tidecast_wire::catalogue::groups::GroupRange;
 use tidecast_wire::catalogue::{Catalogue, Provider};
 use tidecast_wire::mtu::Mtu;
+use tidecast_wire::network_map::MAX_MAP_BYTES;
 use tidecast_wire::token::TokenKeys;
 use tokio::sync::{Mutex, mpsc, watch};
 use tokio::task::JoinSet;
@@ -44,6 +45,8 @@ mod token_keys;
 
 /// Streams served at once. More are closed unanswered, and their askers try another edge.
 const MAX_STREAMS: usize = 1024;
+/// An admin's largest call has a map.
+const MAX_ADMIN_CALL: usize = MAX_MAP_BYTES + rpc::MAX_MESSAGE;
 /// How long an open stream may bring no byte of its call.
 const REQUEST_WAIT: Duration = Duration::from_secs(10);
 /// So many of the longest identities fit one answer.
@@ -122,8 +125,9 @@ impl Server {
         mut receive: RecvStream,
     ) {
         match (caller.role(), service) {
-            (Some(Role::Admin | Role::Studio), Service::Admin) => {
-                match rpc::receive_steadily(&mut receive, REQUEST_WAIT).await {
+            (Some(role @ (Role::Admin | Role::Studio)), Service::Admin) => {
+                let limit = if role == Role::Admin { MAX_ADMIN_CALL } else { rpc::MAX_MESSAGE };
+                match rpc::receive_steadily(&mut receive, limit, REQUEST_WAIT).await {
                     Ok(request) => self.answer(request, &caller, &mut send, &mut receive).await,
                     Err(tidecast_fleet::Error::Malformed(cause)) => {
                         let cause = format!(
