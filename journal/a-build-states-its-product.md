@@ -63,6 +63,7 @@ The work folder used to go after each update, and now it stays. One that root ma
 - A folder first trusted any product in its record. But one slip, such as a mistyped `set-product`, would then be written into every player's folder, and outlast its correction. Only a product from the build's own index is final, and for any other the console asks the fleet again.
 - An update ended by removing the work folder if it was empty. With the record there, that try failed for a user who may only read the game.
 - Patches and `earlier` in old indexes look like statements, and are not: 0.6 chose them by name. A new index drops the inherited patches that lead outside its product.
+- A launcher's word, and a branch's past, first counted for any older folder. Neither is about the folder ([bug 1700](bugs/bug-1700-words-that-were-not-about-the-folder.md)).
 
 ## What is left
 

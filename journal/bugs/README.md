@@ -604,3 +604,4 @@ Each entry says how a bug showed, what caused it, what was tried and what the fi
 | [1424](bug-1424-launchers-word-outweighed-the-fleet.md) | A launcher's word outweighed what the fleet knew of a folder's game |
 | [1479](bug-1479-zlib-with-a-small-window.md) | A key in zlib data with a small window was published |
 | [1740](bug-1740-title-vanished-unnamed.md) | A title that could not return from a lost history vanished unnamed |
+| [1700](bug-1700-words-that-were-not-about-the-folder.md) | A launcher's word, or a branch's slip, deleted another game |

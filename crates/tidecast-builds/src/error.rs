@@ -49,12 +49,12 @@ pub enum Error {
     )]
     AnotherGame(String),
     /// The folder states no product, or the build has none, and nothing else shows that they are one game.
-    /// [`expect_product`](crate::Install::expect_product) says that they are.
     #[error("the folder holds {holds}, and nothing says that this build is a version of that")]
     UnknownGame {
         /// The installed build, or a file that would have to make way.
         holds: String,
-        /// The product of the wanted build, or else of the folder.
+        /// The one to [state](crate::Install::expect_product), if that would do. If the folder names its build, the
+        /// studio must give that a product.
         product: Option<Product>,
     },
     /// The name stands for a build of another product than the application expects.

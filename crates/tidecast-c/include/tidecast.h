@@ -298,7 +298,7 @@ typedef struct tidecast_options {
     // If this is not 0, `tidecast_download_to_folder` deletes another game that the folder holds.
     uint64_t replace;
     // The product that the name and the folder are for, as `tidecast publish` printed it, or NULL. A build of
-    // another is refused. A folder or a build that states no product is taken to be of this one.
+    // another is refused. A build that states no product, or a folder with no record, is taken to be of this one.
     const char *product;
 } tidecast_options;
 

@@ -10,7 +10,7 @@ import os
 import subprocess
 from pathlib import Path
 
-from harness import MB, PROGRAM, need, noise, until, verdict
+from harness import MB, PROGRAM, need, noise, sh, until, verdict
 from harness.commands import Commands, last_line
 from harness.folders import differences, up, write
 
@@ -56,7 +56,7 @@ def body():
     publish("kestrel-1.1")
     up.admin("branch set live kestrel-1.1")
     for nth in itertools.count(1):
-        install("kestrel-1.0", "killed")
+        sh("rm -rf killed; for end in '' .tidecast .token; do cp -a asleep$end killed$end; done")
         kill = f"strace -f -o /dev/null -e trace=renameat2 -e inject=renameat2:signal=KILL:when={nth}"
         assert subprocess.run(
             f"{kill} {OLD.program} {getting('live', 'killed')}".split(), capture_output=True
@@ -87,7 +87,10 @@ def body():
     expect("kestrel-1.1", "by-name", "kestrel-1.0", refusal="set-product")
 
     publish("kestrel-2.0", "--product kestrel --hold")
-    expect("kestrel-1.1", "vouched", "kestrel-1.1", "--product kestrel")
+    # A launcher's word counts for the build that it has asked for, and for no other that the folder holds.
+    expect("kestrel-1.1", "vouched", "kestrel-1.0", "--product kestrel", refusal="set-product")
+    for name in "kestrel-1.0", "kestrel-1.1":
+        expect(name, "vouched", name, "--product kestrel")
     up.admin("branch set live kestrel-2.0")
     # A branch that has named both games says nothing of what the other branches name.
     up.admin("branch set qa kestrel-2.0")
@@ -95,7 +98,7 @@ def body():
     for folder in "behind", "asleep":
         expect("live", folder, "kestrel-2.0")
     install("live", "fresh", "live")
-    expect("live", "other", "hawk-1.0", refusal="--product kestrel")
+    expect("live", "other", "hawk-1.0", refusal="set-product")
     up.admin("branch remove qa")
     need(until(lambda: not up.run("set-product --fleet fleet hawk hawk-1.0").code, 20), "no product was given")
     expect("live", "other", "hawk-1.0", "--product kestrel", refusal="no version of this build")

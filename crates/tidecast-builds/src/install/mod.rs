@@ -68,8 +68,8 @@ impl Install {
     }
 
     /// States the product that the name and the folder are for, as `publish` printed it. The install fails with
-    /// [`UnexpectedProduct`](crate::Error::UnexpectedProduct) if the build is of another. A folder or a
-    /// build that states no product is taken to be of this one.
+    /// [`UnexpectedProduct`](crate::Error::UnexpectedProduct) if the build is of another. A build that
+    /// states no product, or a folder with no record, is taken to be of this one.
     pub fn expect_product(self, product: Product) -> Self {
         Self { expected_product: Some(product), ..self }
     }

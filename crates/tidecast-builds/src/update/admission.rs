@@ -1,8 +1,11 @@
 //! Decides whether the wanted build may take the folder, and which build the update starts from.
 //!
 //! Two builds whose indexes both state a product are versions of one game exactly when those are equal. Otherwise
-//! only a statement links them: the fleet's, the studio's in an index, or the application's. Names, shared bytes and
-//! patches show nothing, since games share engines and old patches were made by guesswork.
+//! only a statement about the installed build links them: the fleet's, the studio's in an index, or the folder's own.
+//! Names, shared bytes and patches show nothing, since games share engines and old patches were made by guesswork.
+//!
+//! An application knows which product it wants, but may have been pointed at any folder. So its word counts only for a
+//! folder that names no build, and no file there is taken unless it has the bytes of a version.
 
 use std::sync::Arc;
 
@@ -45,23 +48,22 @@ impl Update<'_> {
         if let Some(recorded) = self.believed_record()? {
             let manifest = recorded.manifest.clone().expect("a record has one");
             let (relation, is_there) =
-                (self.vouched_relation(&recorded)?, is_there(&mut self.site.disk, &manifest));
+                (self.relation(&recorded)?, is_there(&mut self.site.disk, &manifest));
             if relation == Relation::Version {
                 self.identity.inherit(recorded.id, &recorded.identity);
                 self.start_from(manifest, false);
                 return if is_there { Ok(()) } else { self.start_from_likeliest() };
             }
-            if is_there {
-                return self.admit_beside(&recorded, relation);
-            }
-            if relation == Relation::AnotherGame {
-                return self.admit_despite(&recorded);
-            }
+            return match is_there {
+                true => self.admit_beside(&recorded, relation),
+                false => self.admit_despite(&recorded, relation),
+            };
         }
-        if let Some(labelled) = self.labelled.clone()
-            && self.relation(&labelled)? == Relation::AnotherGame
-        {
-            return self.admit_despite(&labelled);
+        if let Some(labelled) = self.labelled.clone() {
+            let relation = self.relation(&labelled)?;
+            if relation != Relation::Version {
+                return self.admit_despite(&labelled, relation);
+            }
         }
         if self.request.vouches_for_folder || self.request.replace {
             return self.start_from_likeliest();
@@ -71,12 +73,12 @@ impl Update<'_> {
 
     /// A record or a label outlives a game whose files were deleted. But that game may still be there, changed or
     /// beyond this console's token, so the application's word does not count.
-    fn admit_despite(&mut self, other: &Statement) -> Result<()> {
+    fn admit_despite(&mut self, other: &Statement, relation: Relation) -> Result<()> {
         if self.request.replace {
             return self.start_from_likeliest();
         }
         self.admit_unrecorded().map_err(|error| match error {
-            Error::UnknownGame { .. } => Error::AnotherGame(other.describe()),
+            Error::UnknownGame { .. } => refusal(other, relation),
             error => error,
         })
     }
@@ -101,18 +103,10 @@ impl Update<'_> {
                 relation => others.push((held, relation)),
             }
         }
-        // The application's word counts only if neither is known to be another game.
         let another = others.iter().find(|(_, relation)| *relation == Relation::AnotherGame);
-        let refusal = match another.or(others.first()) {
-            Some((held, Relation::Unknown)) if self.request.vouches_for_folder => {
-                self.identity.inherit(held.id, &held.identity);
-                return Ok(());
-            }
-            held => held.map(|(held, relation)| self.refusal(held, *relation)),
-        };
-        match refusal {
+        match another.or(others.first()) {
             _ if self.request.replace => Ok(()),
-            Some(refusal) => Err(refusal),
+            Some((held, relation)) => Err(refusal(held, *relation)),
             None if self.request.vouches_for_folder => Ok(()),
             None => self.check_nothing_clashes(),
         }
@@ -126,7 +120,7 @@ impl Update<'_> {
             return Ok(());
         }
         if !self.request.replace {
-            return Err(self.refusal(recorded, relation));
+            return Err(refusal(recorded, relation));
         }
         self.start_from(manifest, false);
         Ok(())
@@ -145,7 +139,6 @@ impl Update<'_> {
         Ok(is_believed.then_some(recorded))
     }
 
-    /// By all but the application's word.
     fn relation(&mut self, held: &Statement) -> Result<Relation> {
         let by = |is_same| if is_same { Relation::Version } else { Relation::AnotherGame };
         let products = held.identity.product.as_ref().zip(self.identity.product.as_ref());
@@ -172,18 +165,19 @@ impl Update<'_> {
             None if held.id == self.index.build => return Ok(None),
             None => ObjectId(held.id.0).to_string().parse().expect("a hash in hex is a name"),
         };
+        let asked = self.request.branch.as_ref().map(Name::whole);
+        let came_by_branch =
+            asked.is_some() && asked == held.identity.branch.as_ref().map(Name::as_str);
         if let Some(lineage) = self.site.source.lineage(&installed)? {
             // Only the application may have stated the wanted product, so the fleet can't always compare them.
             let products = lineage.installed_product.as_ref().zip(self.identity.product.as_ref());
-            return Ok(products.map(|(old, new)| old == new).or(lineage.replaces_installed));
+            // Otherwise it says only that the branch has named the build, which a slip may have done to any game.
+            let by_branch = lineage.replaces_installed.filter(|named| !named || came_by_branch);
+            return Ok(products.map(|(old, new)| old == new).or(by_branch));
         }
-        let Some(part) = part else { return Ok(None) };
-        // An edge of 0.6 can't say. The folder's word that it follows this branch then counts, but only at a fleet
-        // that has had its very build, since any fleet may have a branch of that name.
-        let asked = self.request.branch.as_ref().map(Name::whole);
-        if asked.is_none() || asked != held.identity.branch.as_ref().map(Name::as_str) {
-            return Ok(None);
-        }
+        // An edge of 0.6 can't say. The folder's word then counts alone, but only at a fleet that has had its very
+        // build, since any fleet may have a branch of that name.
+        let Some(part) = part.filter(|_| came_by_branch) else { return Ok(None) };
         // After a rollback, a token for the branch covers only the patch from that build.
         let ends = (held.id, self.index.build);
         let patch = self.journal.patches.iter().find(|it| (it.from, it.to) == ends);
@@ -195,26 +189,11 @@ impl Update<'_> {
         Ok(None)
     }
 
-    fn vouched_relation(&mut self, held: &Statement) -> Result<Relation> {
-        Ok(match self.relation(held)? {
-            Relation::Unknown if self.request.vouches_for_folder => Relation::Version,
-            relation => relation,
-        })
-    }
-
     /// Version 0.5 recorded no title, but a patch or the index may name one.
     fn part_that_gives(&self, held: &Statement) -> Option<Part> {
         let earlier = self.index.earlier.iter().map(|(id, full)| (*id, full));
         let patches = self.journal.patches.iter().map(|patch| (patch.to, &patch.part));
         earlier.chain(patches).find(|(id, _)| *id == held.id).map(|(_, part)| part.clone())
-    }
-
-    fn refusal(&self, held: &Statement, relation: Relation) -> Error {
-        if relation == Relation::AnotherGame {
-            return Error::AnotherGame(held.describe());
-        }
-        let product = self.identity.product.clone().or(held.identity.product.clone());
-        Error::UnknownGame { holds: held.describe(), product }
     }
 
     /// With no word of what the folder holds, the update may only add to it.
@@ -279,5 +258,12 @@ impl Update<'_> {
     fn start_from(&mut self, base: Arc<Manifest>, is_guess: bool) {
         let journal = &mut self.journal;
         (journal.base, journal.target, journal.notes.is_guess) = (base.clone(), base, is_guess);
+    }
+}
+
+fn refusal(held: &Statement, relation: Relation) -> Error {
+    match relation {
+        Relation::AnotherGame => Error::AnotherGame(held.describe()),
+        _ => Error::UnknownGame { holds: held.describe(), product: None },
     }
 }

@@ -69,7 +69,7 @@ pub struct Request {
     pub replace: bool,
     /// The build's product if its index states none, by the fleet's word or else the application's.
     pub product: Option<Product>,
-    /// Whether the application has stated the product, which then counts for a folder that states none.
+    /// Whether the application has stated the product, which then counts for a folder that names no build.
     pub vouches_for_folder: bool,
 }
 

@@ -34,7 +34,7 @@ fn interrupted(studio: &Studio) -> Player {
 }
 
 #[test]
-fn a_folder_whose_record_names_no_build_needs_the_fleets_word_or_the_launchers() {
+fn a_folder_whose_record_names_no_build_needs_the_fleet_to_know_its_product() {
     let [game, other] = &with_one_engine(4);
     for (patches, is_on_the_branch) in [(0, false), (1, false), (1, true)] {
         let mut studio = Studio::of_0_6(&[("kestrel-1.0", game), ("kestrel-1.1", other)], patches);
@@ -44,10 +44,10 @@ fn a_folder_whose_record_names_no_build_needs_the_fleets_word_or_the_launchers()
         player.request.branch = "kestrel-live".parse().ok();
         if is_on_the_branch {
             studio.versions.insert("kestrel-1.0", true);
-        } else {
-            assert!(matches!(refusal(&mut player, &studio, 1), Error::UnknownGame { .. }));
-            vouch(&mut player, "game");
         }
+        vouch(&mut player, "game");
+        assert!(matches!(refusal(&mut player, &studio, 1), Error::UnknownGame { .. }));
+        studio.given.insert("kestrel-1.0", "game");
         player.get_exactly(&studio, 1);
     }
 }

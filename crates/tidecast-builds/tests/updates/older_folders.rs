@@ -52,21 +52,43 @@ fn neither_names_nor_bytes_nor_patches_nor_a_branchs_name_make_a_version() {
 }
 
 #[test]
-fn the_word_of_the_fleet_the_studio_or_the_launcher_does_and_the_way_back_needs_no_other() {
+fn the_word_of_the_branch_the_studio_or_the_fleet_does_and_the_way_back_needs_no_other() {
     for (word, product) in
-        ["fleet", "studio", "launcher"].iter().flat_map(|it| [(it, ""), (it, "game")])
+        ["branch", "studio", "fleet"].iter().flat_map(|it| [(it, ""), (it, "game")])
     {
         let mut studio = look_alikes(product);
         let mut player = installed_by_0_6(&studio, 0);
         match *word {
-            "fleet" => _ = studio.versions.insert("kestrel-1.0", true),
+            "branch" => _ = studio.versions.insert("kestrel-1.0", true),
             "studio" => studio.indexes[1].kin = Some(vec![studio.indexes[0].build]),
-            _ => vouch(&mut player, "game"),
+            _ => {
+                studio.given.insert("kestrel-1.0", "game");
+                vouch(&mut player, "game");
+            }
         }
         assert_eq!(player.get_exactly(&studio, 1).downloaded(), studio.patch_bytes(0, 1));
-        (studio.versions, player.request) = Default::default();
+        (studio.versions, studio.given, player.request) = Default::default();
         assert_eq!(player.get_exactly(&studio, 0).downloaded(), studio.patch_bytes(1, 0));
         player.get_exactly(&studio, 1);
+    }
+}
+
+#[test]
+fn neither_a_launchers_word_nor_a_branch_that_the_folder_did_not_come_by_makes_a_version() {
+    for (mut studio, has_moved) in [(look_alikes(""), false), (look_alikes("game"), true)] {
+        let mut player = installed_by_0_6(&studio, 0);
+        player.disk.traces.record.retain(|_| !has_moved);
+        vouch(&mut player, "game");
+        assert!(matches!(
+            refusal(&mut player, &studio, 1),
+            Error::UnknownGame { product: None, .. }
+        ));
+        studio.versions.insert("kestrel-1.0", true);
+        player.request.branch = "slipped".parse().ok();
+        assert!(matches!(
+            refusal(&mut player, &studio, 1),
+            Error::UnknownGame { product: None, .. }
+        ));
     }
 }
 
@@ -151,7 +173,9 @@ fn one_that_is_moved_to_the_path_of_a_deleted_game_is_not_taken_for_that() {
 fn an_add_on_that_is_copied_in_with_its_label_does_not_pass_for_the_game() {
     let (old, maps) = (Tree::of(&[("main.pak", 3 * MIB)]), Tree::of(&[("maps.pak", 2 * MIB)]));
     let new = old.clone().edit("main.pak", |bytes| bytes[0] ^= 1);
-    let studio = Studio::of_0_6(&[("maps-1.0", &maps), ("game-1.0", &old), ("game-1.1", &new)], 2);
+    let mut studio =
+        Studio::of_0_6(&[("maps-1.0", &maps), ("game-1.0", &old), ("game-1.1", &new)], 2);
+    studio.given.insert("game-1.0", "game");
     for has_moved in [false, true] {
         let mut player = installed_by_0_6(&studio, 1);
         maps.write_to(&mut player.disk);
@@ -160,10 +184,7 @@ fn an_add_on_that_is_copied_in_with_its_label_does_not_pass_for_the_game() {
         vouch(&mut player, "game");
         player.get(&studio, 2);
         let expected = new.clone().file("maps.pak", maps.bytes("maps.pak"));
-        // With no record, nothing says that the old pack is the build's.
-        let tree =
-            if has_moved { player.tree().without("main.pak.yours-1") } else { player.tree() };
-        assert_eq!(tree, expected);
+        assert_eq!(player.tree(), expected);
     }
 }
 

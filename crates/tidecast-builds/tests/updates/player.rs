@@ -293,8 +293,12 @@ impl<D: Disk> Source for Line<'_, '_, D> {
 
     fn lineage(&mut self, installed: &Name) -> Result<Option<Lineage>, Error> {
         let replaces_installed = self.studio.versions.get(installed.whole()).copied();
-        Ok((!self.studio.has_old_edges)
-            .then_some(Lineage { replaces_installed, ..Lineage::default() }))
+        let by_hash =
+            self.studio.indexes.iter().find(|it| it.build.to_string() == installed.as_str());
+        let build = by_hash.map_or(installed.whole(), |it| it.full.owner.as_str());
+        let installed_product = self.studio.given.get(build).and_then(|it| it.parse().ok());
+        let lineage = Lineage { replaces_installed, installed_product, product: None };
+        Ok((!self.studio.has_old_edges).then_some(lineage))
     }
 
     fn has_title(&mut self, part: &Part) -> Result<bool, Error> {

@@ -22,6 +22,8 @@ pub struct Studio {
     pub answers: HashMap<Name, Result<usize, Refusal>>,
     /// The builds of which the fleet knows whether they are versions of any that is asked for.
     pub versions: HashMap<&'static str, bool>,
+    /// The products that older builds have been given.
+    pub given: HashMap<&'static str, &'static str>,
     /// Edges of 0.6 know nothing of that.
     pub has_old_edges: bool,
 }

@@ -243,7 +243,7 @@ fn installed(outcome: Result<builds::Installed, builds::Error>) -> Result<Outcom
                 "{unknown}. If it is the same game, add --product {product}. If not, choose another folder, or add --replace"
             ),
             None => anyhow!(
-                "{unknown}. If it is the same game, add --replace, or have its studio run `tidecast set-product`. \
+                "{unknown}. If it is the same game, have its studio run `tidecast set-product` for both, or add --replace. \
                  If not, choose another folder"
             ),
         }),

@@ -51,7 +51,7 @@ pub struct Get {
     /// Only download a preload, ahead of its release, and leave the folder's files as they are
     #[arg(long, conflicts_with_all = ["in_place", "reuse"])]
     preload: bool,
-    /// Fail unless the build is of this product, as `publish` printed it. A folder that states none is taken for it
+    /// Fail unless the build is of this product, as `publish` printed it. A folder with no record is taken for it
     #[arg(long, conflicts_with_all = ["in_place", "reuse"])]
     product: Option<tidecast_builds::Product>,
     /// Delete the game that the folder holds, even if it is of another product
