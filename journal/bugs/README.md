@@ -605,3 +605,4 @@ Each entry says how a bug showed, what caused it, what was tried and what the fi
 | [1479](bug-1479-zlib-with-a-small-window.md) | A key in zlib data with a small window was published |
 | [1740](bug-1740-title-vanished-unnamed.md) | A title that could not return from a lost history vanished unnamed |
 | [1700](bug-1700-words-that-were-not-about-the-folder.md) | A launcher's word, or a branch's slip, deleted another game |
+| [1780](bug-1780-relay-woke-with-a-stale-lease.md) | A relay that woke with a stale lease called itself open, and its test failed by chance |

@@ -100,7 +100,7 @@ impl Transfer {
             layout,
             lines: (slowest, slowest.max(offer.fastest_line_bps as f64)),
             status: offer.channel_status.clone(),
-            fetches: Fetches::new(layout, ledger.coding.generations(), slowest),
+            fetches: Fetches::new(layout, ledger.coding.generations(), slowest, seed),
             ledger,
             membership: Membership::new(layout, usable_plan(&layout, offer)),
             monitor: Monitor::default(),

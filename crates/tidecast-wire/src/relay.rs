@@ -314,6 +314,11 @@ impl Lease {
         })
     }
 
+    /// Whether it has the key of a ticket that is issued now.
+    pub fn covers_new_tickets(&self, now: Time) -> bool {
+        self.keys.iter().any(|(_, end)| *end > now + TICKET_LEAD)
+    }
+
     /// A relay takes as many consoles as its port can give the slowest line's rate.
     pub fn most_consoles(&self) -> u64 {
         self.port_bps.div_ceil(self.slowest_line_bps.max(1))

@@ -59,10 +59,10 @@ enum Hashes {
 }
 
 impl Fetches {
-    pub fn new(layout: Layout, generations: Generation, slowest_line_bps: f64) -> Self {
+    pub fn new(layout: Layout, generations: Generation, slowest_line_bps: f64, seed: u64) -> Self {
         Self {
             layout,
-            sources: Sources::new(layout, slowest_line_bps),
+            sources: Sources::new(layout, slowest_line_bps, seed),
             source: None,
             on_order: BTreeSet::new(),
             ordered_rows: vec![0; generations as usize],

@@ -15,6 +15,8 @@ use std::collections::{BTreeMap, VecDeque};
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use rand::SeedableRng;
+use rand::rngs::SmallRng;
 use tidecast_wire::layout::Layout;
 use tidecast_wire::message::{ChannelStatus, Request};
 use tidecast_wire::pacer::time_to_send;
@@ -112,6 +114,7 @@ pub(crate) struct Sources {
     pace: Pace,
     slow_line: SlowLine,
     preference: Option<Preference>,
+    rng: SmallRng,
 }
 
 /// The relay that is being dialled or used.
@@ -131,7 +134,7 @@ struct Visit {
 }
 
 impl Sources {
-    pub(super) fn new(layout: Layout, slowest_line_bps: f64) -> Self {
+    pub(super) fn new(layout: Layout, slowest_line_bps: f64, seed: u64) -> Self {
         let (named, named_at, rests, visit, chosen, waiting_since) = Default::default();
         Self {
             layout: layout.stored(),
@@ -158,6 +161,7 @@ impl Sources {
             pace: Pace::new(slowest_line_bps),
             slow_line: SlowLine::default(),
             preference: None,
+            rng: SmallRng::seed_from_u64(seed.rotate_left(32)),
         }
     }
 
@@ -245,7 +249,8 @@ impl Sources {
             self.failed_at = Some(now);
             self.grace = if fault == RelayFault::Slow { GRACE_AFTER_SLOW } else { GRACE };
         }
-        self.rests.insert(relay.key, Rest::new(now, &relay, fault, self.rests.get(&relay.key)));
+        let rest = Rest::new(now, &relay, fault, self.rests.get(&relay.key), &mut self.rng);
+        self.rests.insert(relay.key, rest);
         Some(visit)
     }
 

@@ -249,7 +249,7 @@ fn the_edge_takes_over_within_3_s_from_caches_that_share_a_slow_origin() {
 fn a_relay_that_keeps_failing_in_any_way_is_still_tried_every_minute() {
     for fault in [RelayFault::Silent, RelayFault::Unavailable, RelayFault::Slow, RelayFault::Lied] {
         let layout = Layout::new(lone_block_hash(&[0]), 1, 14).unwrap();
-        let (mut sources, mut last_tried) = (Sources::new(layout, 1e6), 0);
+        let (mut sources, mut last_tried) = (Sources::new(layout, 1e6, 0), 0);
         for tenth in 0..6000 {
             let now = Time(Duration::from_millis(100 * tenth));
             sources.name(now, vec![relay(0)]);
@@ -273,7 +273,7 @@ fn at(millis: u64) -> Time {
 
 impl Console {
     fn new() -> Self {
-        Self(Sources::new(Layout::new(lone_block_hash(&[0]), 1 << 20, 14).unwrap(), 1e6))
+        Self(Sources::new(Layout::new(lone_block_hash(&[0]), 1 << 20, 14).unwrap(), 1e6, 0))
     }
 
     /// Chooses a source, which then sends so many bytes.

@@ -52,7 +52,8 @@ impl Transfer {
         let head = Layout::new(self.layout.object(), length, self.layout.block_log2())
             .expect("the start of a title is a title too");
         self.ledger = Ledger::new(head, BlockSet::empty(head.blocks()).into());
-        self.fetches = Fetches::new(self.layout, self.ledger.coding.generations(), self.lines.0);
+        // It dials no relay, so its seed is never drawn on.
+        self.fetches = Fetches::new(self.layout, self.ledger.coding.generations(), self.lines.0, 0);
         self.take_status(self.status.clone());
         let (held, open, held_bps, hears_channel, supply) = Default::default();
         self.script = Some(Script { light, held, open, held_bps, hears_channel, supply }.into());

@@ -278,8 +278,12 @@ impl Service for TicketTable {
         self.newcomers.try_spend(now, cost, burst)
     }
 
-    fn availability(&self, _: Time, _: IpAddr) -> Availability {
-        if self.is_full() { Availability::Full(Duration::ZERO) } else { Availability::Open }
+    /// After a pause or a start it can accept nobody until its edge has answered a report.
+    fn availability(&self, now: Time, _: IpAddr) -> Availability {
+        match self.is_full() || !self.lease.covers_new_tickets(now) {
+            true => Availability::Full(Duration::ZERO),
+            false => Availability::Open,
+        }
     }
 
     fn connect(&mut self, now: Time, session_id: SessionId) {

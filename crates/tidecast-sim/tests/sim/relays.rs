@@ -9,8 +9,8 @@ const HOMES: u64 = 15;
 const ONSET: usize = 10;
 
 /// Downloads of 45 s. The edges' ports would give each home a seventh of its line.
-fn homes(faults: Vec<Fault>) -> Outcome {
-    let mut scenario = Scenario { length: 10_000_000, faults, ..Scenario::steady(3, HOMES) };
+fn homes(seed: u64, faults: Vec<Fault>) -> Outcome {
+    let mut scenario = Scenario { seed, length: 10_000_000, faults, ..Scenario::steady(3, HOMES) };
     (scenario.relay_bps, scenario.symmetric) = (Some(200_000_000), true);
     scenario.port_bps = Some(1_500_000);
     scenario.customers.iter_mut().for_each(|customer| customer.multicast = false);
@@ -18,13 +18,17 @@ fn homes(faults: Vec<Fault>) -> Outcome {
 }
 
 fn with_fault(seconds: u64, trouble: Trouble) -> Outcome {
+    seeded_with_fault(0, seconds, trouble)
+}
+
+fn seeded_with_fault(seed: u64, seconds: u64, trouble: Trouble) -> Outcome {
     let (at, lasts) = (Duration::from_secs(ONSET as u64), Duration::from_secs(seconds));
-    homes(vec![Fault { at, lasts, trouble }])
+    homes(seed, vec![Fault { at, lasts, trouble }])
 }
 
 /// The most seconds that any home has lost.
 fn worst_delay(outcome: &Outcome) -> f64 {
-    static USUAL: LazyLock<Outcome> = LazyLock::new(|| homes(Vec::new()));
+    static USUAL: LazyLock<Outcome> = LazyLock::new(|| homes(0, Vec::new()));
     let delays = outcome.took.iter().zip(&USUAL.took);
     delays
         .map(|(took, usual)| took.unwrap().saturating_sub(usual.unwrap()))
@@ -53,4 +57,21 @@ fn homes_are_back_at_a_relay_within_3_s_of_its_return() {
         let delay = worst_delay(&with_fault(seconds, trouble.clone()));
         assert!(delay < seconds as f64 + 3.0, "{trouble:?} for {seconds} s cost {delay:.1} s");
     }
+}
+
+/// On about one seed in five, some home dials before the relay has a new lease.
+#[test]
+fn a_relay_that_wakes_with_a_stale_lease_has_its_homes_back_as_soon() {
+    for seed in [11, 15, 17, 22, 33] {
+        let delay = worst_delay(&seeded_with_fault(seed, 20, Trouble::FreezeRelay));
+        assert!(delay < 23.0, "seed {seed} cost {delay:.1} s");
+    }
+}
+
+/// Each thread gives the relay another key, and so makes other tickets.
+#[test]
+fn a_relays_fault_replays_exactly() {
+    let play = || std::thread::spawn(|| with_fault(20, Trouble::FreezeRelay).digest);
+    let [first, second] = [play(), play()].map(|thread| thread.join().unwrap());
+    assert_eq!(first, second);
 }

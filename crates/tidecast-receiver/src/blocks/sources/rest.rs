@@ -3,6 +3,7 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use rand::Rng;
 use tidecast_wire::relay::NamedRelay;
 use tidecast_wire::time::Time;
 
@@ -18,30 +19,35 @@ const SLOW_LINES_REST: Duration = Duration::from_secs(50);
 pub(super) struct Rest {
     pub address: SocketAddr,
     since: Time,
-    /// From 0.5 to 1.5.
+    /// From 0.5 to 1.5, so that a crowd does not come back together.
     pub spread: f32,
     pub fault: RelayFault,
     /// Failures in a row, since it last served well or answered a probe.
-    pub failures: u32,
+    failures: u32,
     /// When it is next asked whether it is back, unless its answer would change nothing.
     pub next_probe: Option<Time>,
     /// When the rest ends, if it has answered.
     pub early_end: Option<Time>,
-    /// Whether an answer has ended this rest or an earlier one. A relay whose disk hangs answers every probe.
-    pub has_answered: bool,
+    /// Whether an answer has ended an earlier rest. A relay whose disk hangs answers every probe.
+    has_answered: bool,
 }
 
 impl Rest {
     /// `last` is the relay's last rest, if it has not served well since.
-    pub fn new(now: Time, relay: &NamedRelay, fault: RelayFault, last: Option<&Self>) -> Self {
-        let has_answered = last.is_some_and(|last| last.has_answered);
+    pub fn new(
+        now: Time,
+        relay: &NamedRelay,
+        fault: RelayFault,
+        last: Option<&Self>,
+        rng: &mut impl Rng,
+    ) -> Self {
+        let has_answered = last.is_some_and(|it| it.has_answered || it.early_end.is_some());
         Self {
             address: relay.address,
             since: now,
-            // Tickets differ at random, so a crowd does not come back together.
-            spread: 0.5 + f32::from(relay.ticket.tag[0]) / 256.0,
+            spread: rng.random_range(0.5..1.5),
             fault,
-            failures: 1 + last.map_or(0, |last| last.failures),
+            failures: 1 + last.filter(|it| it.early_end.is_none()).map_or(0, |it| it.failures),
             next_probe: (fault == RelayFault::Silent && !has_answered).then_some(now),
             early_end: None,
             has_answered,

@@ -44,10 +44,11 @@ impl Sources {
             let visited = self.relays().map(|(_, relay)| relay);
             return visited.chain(&self.named).any(|relay| relay.address == from);
         };
-        if said == Availability::Open && rest.next_probe.take().is_some() {
-            // A relay that wakes answers a whole crowd's probes at once.
-            rest.early_end = Some(now + PROBE_GAP.mul_f32(rest.spread - 0.5));
-            (rest.failures, rest.has_answered) = (0, true);
+        // A relay that wakes answers a whole crowd's probes at once, each as of when it came.
+        // So the crowd spreads out, and only the last answer counts.
+        if rest.next_probe.is_some() {
+            let end = rest.early_end.unwrap_or(now + PROBE_GAP.mul_f32(rest.spread - 0.5));
+            rest.early_end = (said == Availability::Open).then_some(end);
         }
         true
     }
@@ -60,7 +61,7 @@ impl Sources {
         }
         for relay in self.named.iter().filter(|relay| !relay.is_cache) {
             let Some(rest) = self.rests.get_mut(&relay.key) else { continue };
-            if rest.next_probe.is_some_and(|due| now >= due) {
+            if rest.early_end.is_none() && rest.next_probe.is_some_and(|due| now >= due) {
                 assert_eq!(rest.fault, RelayFault::Silent, "no other is probed");
                 rest.next_probe = Some(now + PROBE_GAP.mul_f32(rest.spread));
                 self.probes.push(relay.address);
