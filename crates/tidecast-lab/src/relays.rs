@@ -217,11 +217,10 @@ impl Relays {
     }
 
     fn are_filled(&self, status: &Status) -> bool {
-        let titles = status.titles.len();
         self.own.iter().filter(|(_, it)| it.has_started && it.part == Part::Relay).all(
             |(&index, _)| {
                 let said = status.relays.iter().find(|relay| relay.name == name(index.into()));
-                said.is_some_and(|relay| relay.state.is_some() && relay.titles.len() == titles)
+                said.is_some_and(|relay| relay.state.is_some() && relay.titles_missing == 0)
             },
         )
     }

@@ -44,7 +44,7 @@ pub(crate) fn with_relays(
 ) -> Result<NetworkMap, Error> {
     let relay = |index: usize| {
         let config = RelayConfig::load(relays::config_path(bundle, index))?;
-        let (relay, key) = (scenario.relays[index], config.identity()?.key);
+        let (relay, key) = (&scenario.relays[index], config.identity()?.key);
         let link = scenario.index_of(relay.under) as LinkIndex;
         Ok(Relay {
             name: relays::name(index),
@@ -52,7 +52,7 @@ pub(crate) fn with_relays(
             address: config.listen,
             rate_bps: relay.rate_bps,
             key,
-            title_prefix: None,
+            title_prefix: relay.title_prefix.clone(),
             ipv6_address: None,
             origin: None,
         })

@@ -80,6 +80,7 @@ pub(super) struct RelayTable {
     pub count: Option<u32>,
     pub rate: Rate,
     pub head_start: Option<Span>,
+    pub title_prefix: Option<Name>,
 }
 
 #[derive(Deserialize)]

@@ -172,6 +172,7 @@ fn add_relays(
     let (Copies { link, copies }, count) = (names.copies(&table.under)?, table.count.unwrap_or(1));
     let head_start = millis_unless(table.head_start, 0);
     ensure(!is_repeater || table.head_start.is_none(), "a repeater takes no `head_start`")?;
+    ensure(!is_repeater || table.title_prefix.is_none(), "a repeater takes no `title_prefix`")?;
     ensure(count > 0, "`count` is 1 at least")?;
     ensure(table.rate.0 > 0, "`rate` must be above 0")?;
     ensure(head_start <= MAX_TIME_LIMIT, "`head_start` is 24 hours at most")?;
@@ -184,6 +185,7 @@ fn add_relays(
             under: LinkCopy { link, copy },
             rate_bps: table.rate.0,
             head_start,
+            title_prefix: table.title_prefix.clone(),
             is_repeater,
         };
         all.extend(std::iter::repeat_n(relay, count as usize));
