@@ -39,11 +39,25 @@ A studio's copy is filled only by its upload, or by a peer's copy for the same s
 | Which copy does a repeat check or mend? | The title's, whoever publishes. Only a withdrawn title moves, to its next publisher's copy. A studio is not told of a withdrawn title's copies, since a common one may outlast it. |
 | Can two copies seal two ways under one descriptor? | No. A descriptor does not name the copy, and every copy has the same proven bytes and the same checked rows. |
 | What happens during an upgrade from 0.6? | An edge of 0.6 ignores the studio in a peer's request, and would fill a studio's copy from a hash alone. So edges take no studio's upload until the format has risen. All its other calls go on. |
-| And on relays? | Consoles ask relays and caches by hash, and a cache of nginx keys by that URL. A second copy on a relay would cost the room that relays have least of, and reads would still come from either. So a studio's pass gets no relay, and its tests come from edges. |
+
+## Relays and caches
+
+Consoles ask relays and caches by hash, and nginx keys by that URL. I first left them with one copy of an object, to save the room that relays have least of, and gave a studio's pass no relay. But a studio can also be a subscriber. It could release a file, and time with a player's token whether the relay had it already.
+
+| Option | Verdict |
+|---|---|
+| One copy, which a second studio's title may use only after a fill into nothing | Dropped. The page cache and nginx would still show a title that is in demand, and so would the room that it did not need. |
+| The console names the studio, in its message and its URL | Dropped. Consoles of 0.6 pass on only the fields that they know, so they would lose relays for every new title of a studio. |
+| The title's number in the ticket's holder | Dropped. A ticket from an edge of 0.6 has random bits there, so an unknown number would have to mean the common copy. A studio could then withdraw its title, and time that copy with its last ticket. |
+| The studio's ID in half of the tag | Dropped. It halves the signature. |
+| **The tag signs the studio too, and the relay tries each that its lease lists** | Chosen. No console changes. A request costs one hash for each studio on the relay, at most 129. |
+
+The relay's store, its ranking, its fills and its reports now go by `CopyId`, as an edge's do. It answers a cache's question about a ticket with the studio, which nginx puts in its key. A relay of 0.6 reports such a title with another mark, so edges send it nobody for that title until it is upgraded.
 
 ## Costs and what is left
 
-- A file that two studios publish is stored twice on each edge.
-- A studio that is also a subscriber behind a relay can release a file, and time whether the relay had it already. That takes a player's token, and not its certificate.
+- A file that two studios publish is stored twice on each edge, relay and cache.
+- A gateway is a console, and keeps what it has fetched by hash. Its own clients can time that.
+- A cache keeps one copy until it gets the new config.
 - Studios share disks, groups and the numbering of titles. One can see that others publish, but not what.
 - If a withdrawn title moves to another copy before an edge has freed the old one, that edge keeps the old one, as it does any whole copy that no title names.

@@ -22,7 +22,7 @@ NAMES = {
     r"bool": "boolean",
     r"LayerSet": "layers",
     r"String|Name|Product": "text",
-    r"ObjectId|ChannelId|RelayKey|Secret|GraceProof": "bytes",
+    r"ObjectId|ChannelId|RelayKey|StudioId|Secret|GraceProof": "bytes",
     r"Duration|FleetTime|Time": "time",
     r"IpAddr": "address",
     r"SocketAddr": "endpoint",

@@ -13,6 +13,7 @@ use tidecast_console::{BlockSet, Control, Layout, ProvenBlock};
 use tidecast_sender::{Completion, Read};
 use tidecast_wire::ids::BlockIndex;
 use tidecast_wire::message::MAX_FETCHES;
+use tidecast_wire::studio::CopyId;
 use tokio::sync::{Notify, watch};
 
 use crate::lock;
@@ -23,7 +24,7 @@ const STEERING: Duration = Duration::from_millis(20);
 /// The fills that are under way.
 #[derive(Default)]
 pub(crate) struct Fills {
-    running: Mutex<HashMap<Layout, (Control, Arrivals)>>,
+    running: Mutex<HashMap<CopyId, (Control, Arrivals)>>,
     changed: Notify,
 }
 
@@ -42,22 +43,22 @@ struct Awaited {
 }
 
 impl Fills {
-    pub fn begin(&self, layout: Layout, held: BlockSet, control: Control) {
-        lock(&self.running).insert(layout, (control, Arrivals::new(held)));
+    pub fn begin(&self, id: CopyId, held: BlockSet, control: Control) {
+        lock(&self.running).insert(id, (control, Arrivals::new(held)));
     }
 
     /// Reads that still wait fail, so their consoles go elsewhere.
-    pub fn end(&self, layout: &Layout) {
-        lock(&self.running).remove(layout);
+    pub fn end(&self, id: &CopyId) {
+        lock(&self.running).remove(id);
     }
 
-    pub fn has(&self, layout: &Layout) -> bool {
-        lock(&self.running).contains_key(layout)
+    pub fn has(&self, id: &CopyId) -> bool {
+        lock(&self.running).contains_key(id)
     }
 
     /// Takes note of a block that has been stored.
-    pub fn arrive(&self, layout: &Layout, block: &ProvenBlock) {
-        let awaited = self.with(layout, |arrivals| {
+    pub fn arrive(&self, id: &CopyId, block: &ProvenBlock) {
+        let awaited = self.with(id, |arrivals| {
             arrivals.held.insert(block.index());
             if !arrivals.orders.is_empty() {
                 self.changed.notify_one();
@@ -70,8 +71,8 @@ impl Fills {
     }
 
     /// Replaces the blocks that a ticket's holder is about to read.
-    pub fn expect(&self, layout: &Layout, holder: u64, blocks: impl Iterator<Item = BlockIndex>) {
-        self.with(layout, |Arrivals { held, orders, .. }| {
+    pub fn expect(&self, id: &CopyId, holder: u64, blocks: impl Iterator<Item = BlockIndex>) {
+        self.with(id, |Arrivals { held, orders, .. }| {
             let lacking = Vec::from_iter(blocks.filter(|it| !held.contains(*it)).take(MAX_FETCHES));
             if lacking.is_empty() {
                 orders.remove(&holder);
@@ -83,13 +84,13 @@ impl Fills {
     }
 
     /// A read that finishes when a block comes, if one is to come.
-    pub fn read(&self, layout: &Layout, block: BlockIndex) -> Option<Read<Arc<ProvenBlock>>> {
-        self.with(layout, |arrivals| Some(arrivals.wait_for(block)?.read.clone()))?
+    pub fn read(&self, id: &CopyId, block: BlockIndex) -> Option<Read<Arc<ProvenBlock>>> {
+        self.with(id, |arrivals| Some(arrivals.wait_for(block)?.read.clone()))?
     }
 
     /// Waits until a block has been stored, or no fill is going to bring it.
-    pub async fn wait_for(&self, layout: &Layout, block: BlockIndex) {
-        let end = self.with(layout, |arrivals| Some(arrivals.wait_for(block)?.end.subscribe()));
+    pub async fn wait_for(&self, id: &CopyId, block: BlockIndex) {
+        let end = self.with(id, |arrivals| Some(arrivals.wait_for(block)?.end.subscribe()));
         if let Some(mut end) = end.flatten() {
             let _only_closes = end.changed().await;
         }
@@ -99,15 +100,15 @@ impl Fills {
     pub async fn steer(self: Arc<Self>) {
         loop {
             self.changed.notified().await;
-            for (layout, (control, arrivals)) in lock(&self.running).iter_mut() {
-                control.want(byte_ranges(layout, &arrivals.most_urgent()));
+            for (id, (control, arrivals)) in lock(&self.running).iter_mut() {
+                control.want(byte_ranges(&id.layout, &arrivals.most_urgent()));
             }
             tokio::time::sleep(STEERING).await;
         }
     }
 
-    fn with<T>(&self, layout: &Layout, act: impl FnOnce(&mut Arrivals) -> T) -> Option<T> {
-        lock(&self.running).get_mut(layout).map(|(_, arrivals)| act(arrivals))
+    fn with<T>(&self, id: &CopyId, act: impl FnOnce(&mut Arrivals) -> T) -> Option<T> {
+        lock(&self.running).get_mut(id).map(|(_, arrivals)| act(arrivals))
     }
 }
 
@@ -167,18 +168,19 @@ mod tests {
         let (object, fills) = (vec![7; 2 << 14], Fills::default());
         let layout = Layout::new(lone_block_hash(&object), 2 << 14, 14).unwrap();
         let blocks = prove_all(&layout, &object).unwrap();
-        fills.begin(layout, BlockSet::empty(2), Control::default());
-        let reads = [0, 0, 1].map(|block| fills.read(&layout, block).unwrap());
+        let copy = CopyId::common(layout);
+        fills.begin(copy, BlockSet::empty(2), Control::default());
+        let reads = [0, 0, 1].map(|block| fills.read(&copy, block).unwrap());
         let outcomes = || reads.each_ref().map(|it| it.poll().map(|it| it.map(|it| it.index())));
-        let mut waits = [0, 1].map(|block| Box::pin(fills.wait_for(&layout, block)));
+        let mut waits = [0, 1].map(|block| Box::pin(fills.wait_for(&copy, block)));
         assert!(waits.iter_mut().all(|wait| wait.now_or_never().is_none()));
 
-        fills.arrive(&layout, &blocks[0]);
+        fills.arrive(&copy, &blocks[0]);
         assert_eq!(outcomes(), [Poll::Ready(Some(0)), Poll::Ready(Some(0)), Poll::Pending]);
         assert_eq!(waits.each_mut().map(|wait| wait.now_or_never()), [Some(()), None]);
-        assert!(fills.read(&layout, 0).is_none());
+        assert!(fills.read(&copy, 0).is_none());
 
-        fills.end(&layout);
+        fills.end(&copy);
         assert_eq!(outcomes()[2], Poll::Ready(None));
         assert!((&mut waits[1]).now_or_never().is_some());
     }

@@ -20,7 +20,7 @@ pub(crate) struct RelayBlocks {
 impl Blocks for RelayBlocks {
     fn holds(&mut self, copy: &CopyId) -> bool {
         // A fill ends after its copy is whole, so in this order there is no moment with neither.
-        self.fills.has(&copy.layout) || self.disk.holds(copy)
+        self.fills.has(copy) || self.disk.holds(copy)
     }
 
     fn can_send(&mut self, _: &CopyId) -> bool {
@@ -36,7 +36,7 @@ impl Blocks for RelayBlocks {
     }
 
     fn read_block(&mut self, copy: &CopyId, block: BlockIndex) -> Read<Arc<ProvenBlock>> {
-        self.fills.read(&copy.layout, block).unwrap_or_else(|| self.disk.read_block(copy, block))
+        self.fills.read(copy, block).unwrap_or_else(|| self.disk.read_block(copy, block))
     }
 
     fn cached_piece(
@@ -49,6 +49,6 @@ impl Blocks for RelayBlocks {
     }
 
     fn expect(&mut self, copy: &CopyId, holder: u64, blocks: &mut dyn Iterator<Item = BlockIndex>) {
-        self.fills.expect(&copy.layout, holder, blocks);
+        self.fills.expect(copy, holder, blocks);
     }
 }

@@ -6,8 +6,8 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, HashMap, VecDeque};
 
-use tidecast_console::{Layout, ObjectId};
 use tidecast_wire::relay::ListedTitle;
+use tidecast_wire::studio::CopyId;
 use tidecast_wire::title_id::TitleId;
 
 /// A crowd counts for this many leases, which come every second while the fleet is in reach. An outage
@@ -37,10 +37,10 @@ impl Crowds {
 
 #[derive(Default)]
 pub(crate) struct Demand {
-    /// The objects that it had no room for before a restart, which are so no news.
-    pub left_out_before: Vec<ObjectId>,
-    /// How many consoles below the relay's link need each object by unicast.
-    consoles: HashMap<Layout, u64>,
+    /// The copies that it had no room for before a restart, which are so no news.
+    pub left_out_before: Vec<String>,
+    /// How many consoles below the relay's link need each copy by unicast.
+    consoles: HashMap<CopyId, u64>,
     /// For each title, the last ranking in which it was needed, or 0.
     last_needed: BTreeMap<TitleId, u64>,
     rankings: u64,
@@ -52,16 +52,16 @@ impl Demand {
         &mut self,
         titles: &mut [ListedTitle],
         (consoles, lately): (&Consoles, &Consoles),
-        stored: &[Layout],
+        stored: &[CopyId],
     ) {
         self.consoles.clear();
         for title in &*titles {
             let count = lately.get(&title.id()).copied().unwrap_or(0);
-            *self.consoles.entry(title.layout).or_default() += u64::from(count);
+            *self.consoles.entry(title.copy()).or_default() += u64::from(count);
         }
         // After a restart, the disk is the record of what was needed.
         let (is_first, is_stored) =
-            (self.rankings == 0, |it: &ListedTitle| stored.contains(&it.layout));
+            (self.rankings == 0, |it: &ListedTitle| stored.contains(&it.copy()));
         let is_old = |it: &&ListedTitle| {
             is_first && is_stored(it) || self.last_needed.contains_key(&it.id())
         };
@@ -71,33 +71,35 @@ impl Demand {
         let last_needed = |title: &ListedTitle| {
             let before = self.last_needed.get(&title.id()).copied().unwrap_or(0);
             let is_needed = title.is_unreleased
-                || Some(title.id()) > newest && !known.contains(&title.layout.object())
+                || Some(title.id()) > newest && !known.contains(&title.copy().to_string())
                 || is_first && is_stored(title)
                 || consoles.get(&title.id()).is_some_and(|count| *count > 0)
-                    && self.claim_to_room(&title.layout, is_stored(title)) > 0;
+                    && self.claim_to_room(&title.copy(), is_stored(title)) > 0;
             (title.id(), if is_needed { self.rankings } else { before })
         };
         self.last_needed = titles.iter().map(last_needed).collect();
         titles.sort_by_cached_key(|title| {
-            let claim = self.claim_to_room(&title.layout, is_stored(title));
+            let claim = self.claim_to_room(&title.copy(), is_stored(title));
             Reverse((claim, self.last_needed[&title.id()], title.id()))
         });
     }
 
-    /// The weight of an object's consoles. One that `has_place` counts double, so that two titles
+    /// The weight of a copy's consoles. One that `has_place` counts double, so that two titles
     /// with like crowds don't keep displacing each other.
-    pub fn claim(&self, layout: &Layout, has_place: bool) -> u64 {
-        self.consoles.get(layout).map_or(0, |consoles| consoles << u8::from(has_place))
+    pub fn claim(&self, id: &CopyId, has_place: bool) -> u64 {
+        self.consoles.get(id).map_or(0, |consoles| consoles << u8::from(has_place))
     }
 
     /// Fetching a copy for one console saves the link nothing.
-    fn claim_to_room(&self, layout: &Layout, is_stored: bool) -> u64 {
-        self.claim(layout, is_stored).saturating_sub((!is_stored).into())
+    fn claim_to_room(&self, id: &CopyId, is_stored: bool) -> u64 {
+        self.claim(id, is_stored).saturating_sub((!is_stored).into())
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use tidecast_console::{Layout, ObjectId};
+
     use super::*;
 
     fn layout(number: u32) -> Layout {
@@ -114,9 +116,10 @@ mod tests {
                 name: "title".parse().unwrap(),
                 layout: layout(number),
                 is_unreleased: number == 9,
+                studio: None,
             };
             let mut titles = Vec::from_iter(listed.iter().copied().map(title));
-            let stored = Vec::from_iter(self.1.iter().copied().map(layout));
+            let stored = Vec::from_iter(self.1.iter().copied().map(layout).map(CopyId::common));
             let consoles =
                 consoles.iter().map(|&(number, count)| (title(number).id(), count)).collect();
             self.0.rank(&mut titles, (&consoles, &consoles), &stored);

@@ -13,6 +13,7 @@ use tidecast_console::{
 use tidecast_net::Network;
 use tidecast_sender::CurrentLease;
 use tidecast_store::Replica;
+use tidecast_wire::studio::CopyId;
 
 use crate::arrivals::Fills;
 use crate::lock;
@@ -69,8 +70,7 @@ fn fetch(
     Job { title, kind, replica, rows }: &Job,
     fills: &Fills,
 ) -> Option<bool> {
-    let (copy, title) =
-        (Copy { replica: replica.clone(), layout: title.layout }, title.name.as_str());
+    let (copy, title) = (Copy { replica: replica.clone(), id: title.copy() }, title.name.as_str());
     tracing::info!(title, ?kind, "downloading");
     let mut held_bytes = None;
     let mut sink = ReplicaSink { copy, rows, fills, control: download.control() };
@@ -96,7 +96,7 @@ fn fetch(
 #[derive(Clone)]
 struct Copy {
     replica: Arc<Replica>,
-    layout: Layout,
+    id: CopyId,
 }
 
 struct ReplicaSink<'a> {
@@ -108,19 +108,19 @@ struct ReplicaSink<'a> {
 
 impl Sink for ReplicaSink<'_> {
     fn open(&mut self, layout: &Layout) -> Result<BlockSet, SinkError> {
-        if layout.stored() != self.copy.layout {
+        if layout.stored() != self.copy.id.layout {
             return Err(
                 io::Error::other("the title has been published again in other blocks").into()
             );
         }
         let held = self.copy.replica.held();
-        self.fills.begin(self.copy.layout, held.clone(), self.control.clone());
+        self.fills.begin(self.copy.id, held.clone(), self.control.clone());
         Ok(held)
     }
 
     fn write(&mut self, _: u64, block: &ProvenBlock) -> Result<(), SinkError> {
         self.copy.replica.write(block).map_err(io::Error::other)?;
-        self.fills.arrive(&self.copy.layout, block);
+        self.fills.arrive(&self.copy.id, block);
         Ok(())
     }
 
@@ -144,7 +144,7 @@ impl Sink for ReplicaSink<'_> {
 
 impl BlockReader for Copy {
     fn read_block(&self, offset: u64, bytes: &mut [u8]) -> bool {
-        let block = self.replica.read((offset >> self.layout.block_log2()) as u32);
+        let block = self.replica.read((offset >> self.id.layout.block_log2()) as u32);
         block.map(|block| bytes.copy_from_slice(block.data())).is_some()
     }
 }

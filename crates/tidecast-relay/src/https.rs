@@ -12,15 +12,13 @@ use http_body_util::StreamBody;
 use hyper::body::{Frame, Incoming};
 use hyper::header::HeaderValue;
 use hyper::{Method, Request, Response, StatusCode};
-use tidecast_console::{Layout, Refusal};
+use tidecast_console::Refusal;
 use tidecast_edge::{BlockCache, Stats};
 use tidecast_net::now;
 use tidecast_sender::Holders;
 use tidecast_wire::https::{Chunk, Resource};
 use tidecast_wire::ids::BlockIndex;
-use tidecast_wire::relay::Ticket;
-use tidecast_wire::studio::CopyId;
-use tidecast_wire::time::Time;
+use tidecast_wire::relay::{Grant, Ticket};
 
 use crate::arrivals::Fills;
 use crate::caches::{CACHE_FIELD, Caches, TEST_FIELD};
@@ -30,6 +28,8 @@ const PIECE_BYTES: usize = 64 << 10;
 /// Requests show one at a time, so a fill is told to expect so many more like each. A console asks for
 /// a tenth of a second at most.
 const READ_AHEAD: usize = 32;
+/// The field that tells a cache whose copy a ticket is for. It keeps each studio's chunks under other keys.
+const STUDIO_FIELD: &str = "tidecast-studio";
 
 type Body = StreamBody<BoxStream<'static, io::Result<Frame<Bytes>>>>;
 
@@ -67,15 +67,19 @@ impl Chunks {
             bearer.and_then(|it| Ticket::from_bearer(it.token())).ok_or(StatusCode::FORBIDDEN)?;
         match resource {
             Resource::Check(layout) => {
-                let until = self.holders.check(now(), &ticket, &layout).map_err(status_of)?;
+                let grant = self.holders.check(now(), &ticket, &layout).map_err(status_of)?;
                 let cache = request.headers().get(CACHE_FIELD).and_then(|it| it.to_str().ok());
                 if let Some(Ok(cache)) = cache.map(str::parse) {
-                    self.caches.note_ticket(cache, &ticket, until);
+                    self.caches.note_ticket(cache, &ticket, grant.until);
                 }
                 let mut response = response(StatusCode::OK, stream::empty().boxed());
                 // A cache would count any lifetime by its own clock, from when the answer reached it.
                 response.headers_mut().typed_insert(CacheControl::new().with_no_store());
                 response.headers_mut().typed_insert(ContentLength(0));
+                if let Some(studio) = grant.copy.studio {
+                    let id = HeaderValue::try_from(studio.to_string()).expect("it is in hex");
+                    response.headers_mut().insert(STUDIO_FIELD, id);
+                }
                 Ok(response)
             }
             Resource::Chunk(chunk) => {
@@ -95,12 +99,12 @@ impl Chunks {
         let bytes = bytes.ok_or(StatusCode::RANGE_NOT_SATISFIABLE)?;
         let permit = self.holders.admit(now(), (ticket, &chunk.layout), bytes.len());
         let mut permit = permit.map_err(status_of)?;
-        let Chunk { layout, .. } = chunk;
-        if self.fills.has(&layout) {
+        let (Chunk { layout, .. }, grant) = (chunk, permit.grant);
+        if self.fills.has(&grant.copy) {
             let (first, _) = chunk.first_piece(&bytes);
             let count = 1 + (READ_AHEAD * bytes.len()).div_ceil(layout.block_size());
-            self.fills.expect(&layout, ticket.holder, (first..layout.blocks()).take(count));
-        } else if self.blocks.object(&CopyId::common(layout)).is_none() {
+            self.fills.expect(&grant.copy, ticket.holder, (first..layout.blocks()).take(count));
+        } else if self.blocks.object(&grant.copy).is_none() {
             return Err(StatusCode::NOT_FOUND);
         }
         while let asked = now()
@@ -110,7 +114,7 @@ impl Chunks {
             tokio::time::sleep(turn - asked).await;
         }
 
-        let read = move |left| self.clone().next_piece(chunk, left, permit.until);
+        let read = move |left| self.clone().next_piece(chunk, left, grant);
         let status = if range.is_some() { StatusCode::PARTIAL_CONTENT } else { StatusCode::OK };
         let mut response = response(status, stream::try_unfold(bytes.clone(), read).boxed());
         let fields = response.headers_mut();
@@ -129,7 +133,7 @@ impl Chunks {
         self: Arc<Self>,
         chunk: Chunk,
         left: Range<usize>,
-        until: Time,
+        grant: Grant,
     ) -> io::Result<Option<(Frame<Bytes>, Range<usize>)>> {
         if left.is_empty() {
             return Ok(None);
@@ -138,8 +142,8 @@ impl Chunks {
         let end = piece.end.min((piece.start / PIECE_BYTES + 1) * PIECE_BYTES);
         // A proof goes with the end of its block.
         let end = if end >= chunk.layout.block_len(block) { piece.end } else { end };
-        let bytes = self.read(chunk.layout, (block, piece.start..end), until).await;
-        let bytes = bytes.filter(|_| now() < until).ok_or(io::ErrorKind::NotFound)?;
+        let bytes = self.read(grant, (block, piece.start..end)).await;
+        let bytes = bytes.filter(|_| now() < grant.until).ok_or(io::ErrorKind::NotFound)?;
         self.stats.unicast_bytes.add(bytes.len() as u64);
         let left = left.start + bytes.len()..left.end;
         Ok(Some((Frame::data(bytes), left)))
@@ -147,23 +151,18 @@ impl Chunks {
 
     async fn read(
         &self,
-        layout: Layout,
+        Grant { copy, until }: Grant,
         (block, piece): (BlockIndex, Range<usize>),
-        until: Time,
     ) -> Option<Bytes> {
         let mut buffer = Vec::new();
-        if let Some(cached) =
-            self.blocks.cached_piece(&CopyId::common(layout), (block, piece.clone()), &mut buffer)
-        {
+        if let Some(cached) = self.blocks.cached_piece(&copy, (block, piece.clone()), &mut buffer) {
             let start = cached.as_ptr().addr() - buffer.as_ptr().addr();
             return Some(Bytes::from(buffer).slice(start..start + piece.len()));
         }
-        tokio::time::timeout(until - now(), self.fills.wait_for(&layout, block)).await.ok()?;
+        tokio::time::timeout(until - now(), self.fills.wait_for(&copy, block)).await.ok()?;
         let blocks = self.blocks.clone();
         let proven =
-            tokio::task::spawn_blocking(move || blocks.block(&CopyId::common(layout), block))
-                .await
-                .ok()??;
+            tokio::task::spawn_blocking(move || blocks.block(&copy, block)).await.ok()??;
         Some(Bytes::copy_from_slice(&proven.bytes()[piece]))
     }
 }

@@ -7,7 +7,6 @@ use std::time::Duration;
 
 use tidecast_wire::block_set::BlockSet;
 use tidecast_wire::ids::{BlockIndex, EdgeId};
-use tidecast_wire::layout::Layout;
 use tidecast_wire::proof::ProvenBlock;
 use tidecast_wire::studio::CopyId;
 use tokio::sync::Semaphore;
@@ -34,40 +33,39 @@ impl Store {
         Self::on_disk(disk, (EdgeId(0), root.to_owned(), false), scrub_every)
     }
 
-    /// The objects of which it has any part.
-    pub fn layouts(&self) -> Vec<Layout> {
-        self.entries().keys().map(|id| id.layout).collect()
+    /// The copies of which it has any part.
+    pub fn copies(&self) -> Vec<CopyId> {
+        self.entries().keys().copied().collect()
     }
 
     /// Opens a relay's copy of an object. A new one gets all its room at once.
-    pub fn replica(&self, layout: &Layout) -> Result<Replica, Error> {
-        let id = &CopyId::common(*layout);
-        let held = self.copy(id).is_none().then(|| BlockSet::empty(layout.blocks()));
+    pub fn replica(&self, id: &CopyId) -> Result<Replica, Error> {
+        let held = self.copy(id).is_none().then(|| BlockSet::empty(id.layout.blocks()));
         let object = self.hold_now(id)?.object.clone();
         Ok(Replica { store: self.clone(), object, held: held.into() })
     }
 
     /// Deletes the copies on disk that it does not have open, other than those to be `kept`.
-    pub fn delete_unopened(&self, kept: &[Layout]) -> Result<(), Error> {
+    pub fn delete_unopened(&self, kept: &[CopyId]) -> Result<(), Error> {
         let (_reshaping, folder) = (lock(&self.0.reshaping), &self.0.disk.folder);
         let mut strays = folder.list()?;
-        strays.retain(|id| !kept.contains(&id.layout) && !self.entries().contains_key(id));
+        strays.retain(|id| !kept.contains(id) && !self.entries().contains_key(id));
         let remove = |it| folder.remove_partial(it).and_then(|()| folder.remove_whole(it));
         // One that still can't be deleted keeps no other there.
         strays.iter().map(remove).fold(Ok(()), Result::and).map_err(Error::at(&folder.path))
     }
 
     /// Deletes a relay's copy of an object.
-    pub fn delete(&self, layout: &Layout) -> Result<(), Error> {
+    pub fn delete(&self, id: &CopyId) -> Result<(), Error> {
         let _reshaping = lock(&self.0.reshaping);
-        let Some(entry) = self.entries().remove(&CopyId::common(*layout)) else { return Ok(()) };
+        let Some(entry) = self.entries().remove(id) else { return Ok(()) };
         entry.object.delete(true).map_err(Error::at(&self.0.disk.folder.path))
     }
 }
 
 impl Replica {
     /// What a relay's copy of an object takes on disk.
-    pub fn bytes_of(layout: &Layout) -> u64 {
+    pub fn bytes_of(CopyId { layout, .. }: &CopyId) -> u64 {
         layout.length() + proof_offset(layout, layout.blocks())
     }
 

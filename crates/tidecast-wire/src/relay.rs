@@ -20,8 +20,9 @@ use crate::layout::Layout;
 use crate::proof::Node;
 use crate::refusal::Refusal;
 use crate::secret::Secret;
+use crate::studio::{CopyId, StudioId};
 use crate::time::Time;
-use crate::title_id::{TitleNumber, mark};
+use crate::title_id::TitleNumber;
 
 /// The most titles that a relay is offered, and so holds. They are the newest.
 pub const MAX_RELAY_TITLES: usize = 128;
@@ -128,32 +129,30 @@ impl TicketKey {
 
     /// A console's ticket for a title.
     pub fn issue(&self, console: &ConsoleId, title: &Title, rate_bps: u64) -> Ticket {
-        let Title { incarnation, layout, .. } = title;
-        let parts = [incarnation.expose(), console.as_str().as_bytes()];
+        let parts = [title.incarnation.expose(), console.as_str().as_bytes()];
         let hash = Secret::derive("tidecast ticket holder 1", &parts);
         let holder = u64::from_le_bytes(*hash.expose().first_chunk().expect("it has 32 bytes"));
         Ticket {
             sequence: self.sequence,
             holder,
-            tag: self.tag([holder, rate_bps], layout),
+            tag: self.tag([holder, rate_bps], &title.copy()),
             rate_bps,
         }
     }
 
-    /// Whether it has signed this ticket for this object.
-    pub fn has_signed(&self, ticket: &Ticket, layout: &Layout) -> bool {
-        let tag = self.tag([ticket.holder, ticket.rate_bps], layout);
+    /// Whether it has signed this ticket for this copy.
+    pub fn has_signed(&self, ticket: &Ticket, copy: &CopyId) -> bool {
+        let tag = self.tag([ticket.holder, ticket.rate_bps], copy);
         ticket.sequence == self.sequence
             && aws_lc_rs::constant_time::verify_slices_are_equal(&tag, &ticket.tag).is_ok()
     }
 
-    fn tag(&self, terms: [u64; 2], layout: &Layout) -> [u8; 16] {
-        let terms = terms.map(u64::to_le_bytes);
-        let parts: [&[u8]; 3] = [self.secret.expose(), terms.as_flattened(), &layout.object().0];
-        *Secret::derive("tidecast ticket 1", &parts)
-            .expose()
-            .first_chunk()
-            .expect("it has 32 bytes")
+    fn tag(&self, terms: [u64; 2], copy: &CopyId) -> [u8; 16] {
+        let (terms, object) = (terms.map(u64::to_le_bytes), copy.layout.object());
+        let studio = copy.studio.unwrap_or(StudioId([0; 8]));
+        let parts: [&[u8]; 4] = [self.secret.expose(), terms.as_flattened(), &object.0, &studio.0];
+        let used = if copy.studio.is_some() { &parts[..] } else { &parts[..3] };
+        *Secret::derive("tidecast ticket 1", used).expose().first_chunk().expect("it has 32 bytes")
     }
 }
 
@@ -260,13 +259,24 @@ pub struct ListedTitle {
     /// Whether its release is still to come.
     #[cbor(n(3), default)]
     pub is_unreleased: bool,
+    /// The studio whose copy it is served from.
+    #[n(4)]
+    pub studio: Option<StudioId>,
+}
+
+impl ListedTitle {
+    /// The copy that a relay serves it from.
+    pub fn copy(&self) -> CopyId {
+        CopyId { studio: self.studio, layout: self.layout }
+    }
 }
 
 impl PartialEq for ListedTitle {
     fn eq(&self, other: &Self) -> bool {
-        let Self { number: _, name, layout, is_unreleased } = self;
+        let Self { number: _, name, layout, is_unreleased, studio } = self;
         self.id() == other.id()
-            && (name, layout, is_unreleased) == (&other.name, &other.layout, &other.is_unreleased)
+            && (name, layout, studio) == (&other.name, &other.layout, &other.studio)
+            && *is_unreleased == other.is_unreleased
     }
 }
 
@@ -296,21 +306,38 @@ pub struct Lease {
     /// Titles' numbers, each with how many consoles below the relay's link take it by unicast.
     #[cbor(n(6), default)]
     pub demand: Vec<(u32, u32)>,
+    /// The studios of its titles.
+    #[cbor(n(7), default)]
+    pub studios: Vec<StudioId>,
+}
+
+/// What a good ticket allows.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Grant {
+    /// The copy to read.
+    pub copy: CopyId,
+    /// When the ticket ends.
+    pub until: Time,
 }
 
 impl Lease {
-    /// When a ticket ends, if it is good for an object now. `None` if the lease lacks its key.
+    /// What a ticket allows, if it is good for an object now. `None` if the lease lacks its key.
+    ///
+    /// A console names only the object, so the tag says whose copy is meant. Every studio is tried, whatever it has
+    /// published, so the time that this takes does not show who else has the object.
     pub fn check(
         &self,
         now: Time,
         ticket: &Ticket,
         layout: &Layout,
-    ) -> Option<Result<Time, Refusal>> {
+    ) -> Option<Result<Grant, Refusal>> {
         let (key, end) = self.keys.iter().find(|(key, _)| key.sequence == ticket.sequence)?;
-        Some(match key.has_signed(ticket, layout) {
-            true if now < *end => Ok(*end),
-            true => Err(Refusal::TokenExpired),
-            false => Err(Refusal::BadToken),
+        let studios = [None].into_iter().chain(self.studios.iter().copied().map(Some));
+        let mut copies = studios.map(|studio| CopyId { studio, layout: *layout });
+        Some(match copies.find(|copy| key.has_signed(ticket, copy)) {
+            Some(copy) if now < *end => Ok(Grant { copy, until: *end }),
+            Some(_) => Err(Refusal::TokenExpired),
+            None => Err(Refusal::BadToken),
         })
     }
 
@@ -371,7 +398,7 @@ impl RelayState {
     pub fn checked(mut self, catalogue: &Catalogue) -> Self {
         if let Some(holdings) = self.holdings.take() {
             let holdings = BTreeSet::from_iter(holdings);
-            let listed = catalogue.titles.values().map(|it| holding(it.number, &it.layout));
+            let listed = catalogue.titles.values().map(|it| holding(it.number, &it.copy()));
             let right =
                 BTreeSet::from_iter(listed.filter(|it| holdings.contains(it)).map(|it| it.0));
             self.titles.retain(|number| right.contains(number));
@@ -381,9 +408,9 @@ impl RelayState {
     }
 }
 
-/// A title's number with the start of its object's hash.
-pub fn holding(number: TitleNumber, layout: &Layout) -> (u32, u64) {
-    (number.on_the_wire(), mark(&layout.object().0))
+/// A title's number with the [mark](CopyId::mark) of its copy.
+pub fn holding(number: TitleNumber, copy: &CopyId) -> (u32, u64) {
+    (number.on_the_wire(), copy.mark())
 }
 
 /// How much of a block and its proof a relay sends, after the `last` whole block on a connection.
@@ -423,6 +450,7 @@ mod tests {
     use crate::catalogue::Plan;
     use crate::ids::ObjectId;
     use crate::proof::{lone_block_hash, prove_all};
+    use crate::studio::Studio;
 
     fn key(sequence: u8, relay: u8) -> TicketKey {
         let ((start, end), secret) = (Default::default(), Secret::new([sequence; 32]));
@@ -441,12 +469,37 @@ mod tests {
             issue(2, "console").holder == ticket.holder
                 && issue(1, "other").holder != ticket.holder
         );
-        assert!(!key(1, 1).has_signed(&Ticket { rate_bps: 2, ..ticket }, &layout(1)));
-        assert!(key(1, 1).has_signed(&ticket, &layout(1)));
-        assert!(!key(2, 1).has_signed(&Ticket { sequence: 2, ..ticket }, &layout(1)));
-        assert!(!key(1, 2).has_signed(&ticket, &layout(1)));
-        assert!(!key(1, 1).has_signed(&ticket, &layout(2)));
-        assert!(!key(1, 1).has_signed(&Ticket { holder: !ticket.holder, ..ticket }, &layout(1)));
+        assert!(
+            !key(1, 1).has_signed(&Ticket { rate_bps: 2, ..ticket }, &CopyId::common(layout(1)))
+        );
+        assert!(key(1, 1).has_signed(&ticket, &CopyId::common(layout(1))));
+        assert!(
+            !key(2, 1).has_signed(&Ticket { sequence: 2, ..ticket }, &CopyId::common(layout(1)))
+        );
+        assert!(!key(1, 2).has_signed(&ticket, &CopyId::common(layout(1))));
+        assert!(!key(1, 1).has_signed(&ticket, &CopyId::common(layout(2))));
+        assert!(
+            !key(1, 1).has_signed(
+                &Ticket { holder: !ticket.holder, ..ticket },
+                &CopyId::common(layout(1))
+            )
+        );
+    }
+
+    #[test]
+    fn a_ticket_opens_only_the_copy_of_its_titles_studio() {
+        let layout = Layout::new(ObjectId([1; 32]), 1 << 20, 14).unwrap();
+        let [hawk, kite, wren] = ["hawk", "kite", "wren"].map(Studio::without_id);
+        let (keys, studios) = (vec![(key(1, 1), Time(TICKET_LEAD))], vec![hawk.id, kite.id]);
+        let lease = Lease { keys, studios, ..Lease::default() };
+        let opened = [None, Some(&hawk), Some(&kite), Some(&wren)].map(|studio| {
+            let title = Title::new(layout, Plan::default(), Secret::new([7; 32]));
+            let title = Title { studio: studio.cloned().map(Into::into), ..title };
+            let ticket = key(1, 1).issue(&"console".parse().unwrap(), &title, 1);
+            lease.check(Time::default(), &ticket, &layout).unwrap().map(|it| it.copy.studio)
+        });
+        let refused = Err(Refusal::BadToken);
+        assert_eq!(opened, [Ok(None), Ok(Some(hawk.id)), Ok(Some(kite.id)), refused]);
     }
 
     #[test]

@@ -3,10 +3,12 @@
 use std::fmt;
 use std::str::FromStr;
 
+use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
 use crate::ids::Name;
 use crate::layout::Layout;
+use crate::title_id::mark;
 
 pub(crate) const HOLDER_PREFIX: &str = "studio-";
 
@@ -49,9 +51,16 @@ impl Studio {
 }
 
 /// Tells apart two studios that were given one name, as by two copies of the fleet's folder. It is random.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize, Encode, Decode,
+)]
+#[cbor(transparent)]
 #[serde(transparent)]
-pub struct StudioId(#[serde(with = "hex")] pub [u8; 8]);
+pub struct StudioId(
+    #[cbor(with = "minicbor::bytes")]
+    #[serde(with = "hex")]
+    pub [u8; 8],
+);
 
 impl fmt::Display for StudioId {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -67,8 +76,8 @@ impl FromStr for StudioId {
     }
 }
 
-/// Names one stored copy of an object. Edges keep one for each studio that has sent the object, so that nothing which
-/// a studio does depends on what others have sent.
+/// Names one stored copy of an object. Edges, relays and caches keep one for each studio that has sent the object, so
+/// that nothing which a studio sees depends on what others have sent.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct CopyId {
     /// The studio that sent it. Without one, it is a [common](Self::common) copy.
@@ -78,7 +87,7 @@ pub struct CopyId {
 }
 
 impl CopyId {
-    /// The copy of an admin's title, of one from before version 0.7, and of any title on a relay.
+    /// The copy of an admin's title, or of one from before version 0.7.
     pub fn common(layout: Layout) -> Self {
         Self { studio: None, layout }
     }
@@ -86,6 +95,19 @@ impl CopyId {
     /// The same with the [stored](Layout::stored) layout.
     pub fn stored(self) -> Self {
         Self { layout: self.layout.stored(), ..self }
+    }
+
+    /// A number that tells it from copies of other objects, and from other studios' copies of this one.
+    pub fn mark(&self) -> u64 {
+        mark(&self.layout.object().0) ^ self.studio.map_or(0, |it| u64::from_le_bytes(it.0))
+    }
+}
+
+/// The object's hash, and then any studio's ID after a hyphen.
+impl fmt::Display for CopyId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}", self.layout.object())?;
+        self.studio.iter().try_for_each(|studio| write!(f, "-{studio}"))
     }
 }
 

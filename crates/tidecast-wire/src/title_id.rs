@@ -45,13 +45,9 @@ impl Title {
 }
 
 impl ListedTitle {
-    /// Its identity at a relay, which knows only its number and its object.
+    /// Its identity at a relay, which knows only its number and its copy.
     pub fn id(&self) -> TitleId {
-        TitleId {
-            number: self.number.0,
-            marks: [0, mark(&self.layout.object().0), 0],
-            first_group: None,
-        }
+        TitleId { number: self.number.0, marks: [0, self.copy().mark(), 0], first_group: None }
     }
 }
 

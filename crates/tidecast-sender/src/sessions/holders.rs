@@ -8,7 +8,7 @@ use std::time::Duration;
 use tidecast_wire::layout::Layout;
 use tidecast_wire::pacer::{Pacer, time_to_send};
 use tidecast_wire::refusal::Refusal;
-use tidecast_wire::relay::{TICKET_RENEWAL, Ticket};
+use tidecast_wire::relay::{Grant, TICKET_RENEWAL, Ticket};
 use tidecast_wire::time::Time;
 
 use super::fetches::wire_bits;
@@ -32,8 +32,8 @@ pub struct Holders {
 pub struct Permit {
     /// When the ticket's rate allows that.
     pub from: Time,
-    /// When the ticket ends. Nothing may be sent from then on.
-    pub until: Time,
+    /// Nothing may be sent once it has ended.
+    pub grant: Grant,
     bits: u64,
     booking: Option<links::Ticket>,
 }
@@ -44,8 +44,8 @@ impl Holders {
         Self { shared, lease, pacers: Mutex::default() }
     }
 
-    /// When a ticket ends, if it is good for an object now.
-    pub fn check(&self, now: Time, ticket: &Ticket, layout: &Layout) -> Result<Time, Refusal> {
+    /// What a ticket allows, if it is good for an object now.
+    pub fn check(&self, now: Time, ticket: &Ticket, layout: &Layout) -> Result<Grant, Refusal> {
         self.lease.get().check(now, ticket, layout).unwrap_or(Err(Refusal::TokenExpired))
     }
 
@@ -56,7 +56,8 @@ impl Holders {
         (ticket, layout): (&Ticket, &Layout),
         bytes: usize,
     ) -> Result<Permit, Refusal> {
-        let (until, lease) = (self.check(now, ticket, layout)?, self.lease.get());
+        let (grant @ Grant { until, .. }, lease) =
+            (self.check(now, ticket, layout)?, self.lease.get());
         let most = lease.most_consoles().min(self.shared.most_connections());
         let mut pacers = lock(&self.pacers);
         if !pacers.contains_key(&ticket.holder) && !self.shared.stats.connections.take_one_of(most)
@@ -70,7 +71,7 @@ impl Holders {
         }
         let rate_bps = ticket.rate_bps.min(lease.fastest_line_bps);
         pacer.spend(now, time_to_send(8 * bytes as u64, rate_bps).min(until - now), BURST);
-        Ok(Permit { from, until, bits: wire_bits(bytes), booking: None })
+        Ok(Permit { from, grant, bits: wire_bits(bytes), booking: None })
     }
 
     /// `now` if a request may be answered, and otherwise when to ask again.

@@ -110,6 +110,7 @@ impl RelaySession {
 
         let mut send = |notice| tell(ToConsole::Own(Notice::Relay(notice)));
         let titles = titles_for(relay, catalogue, wall_clock);
+        let studios = BTreeSet::from_iter(titles.iter().filter_map(|title| title.studio));
         if self.told.as_ref() != Some(&titles) {
             send(RelayNotice::Titles(self.told.insert(titles).clone()));
         }
@@ -117,6 +118,7 @@ impl RelaySession {
             |epoch: &Epoch| (TicketKey::new(epoch, self.key), sent + (epoch.end - fleet_now));
         send(RelayNotice::Lease(Box::new(Lease {
             keys: catalogue.epochs.iter().filter(|epoch| epoch.end > fleet_now).map(lend).collect(),
+            studios: studios.into_iter().collect(),
             port_bps: relay.rate_bps,
             slowest_line_bps: map.description().slowest_line_bps,
             fastest_line_bps: map.description().fastest_line_bps,
@@ -218,8 +220,8 @@ impl NearRelays {
     }
 }
 
-/// A relay fills from the fleet alone, as it may do so under embargo. A studio gets no relay either: one holds an
-/// object once, and so would show by its speed that another studio's title has the same bytes.
+/// A relay fills from the fleet alone, as it may do so under embargo. A studio gets no relay either, as its tests
+/// must not fill a cache before the release.
 fn choose(
     (identity, address): (&Identity, IpAddr),
     title: &Title,
@@ -246,6 +248,7 @@ fn titles_for(relay: &Relay, catalogue: &Catalogue, wall_clock: u64) -> Vec<List
         name: name.clone(),
         layout: title.layout.stored(),
         is_unreleased: title.release_at > Some(wall_clock),
+        studio: title.copy().studio,
     });
     titles.collect()
 }

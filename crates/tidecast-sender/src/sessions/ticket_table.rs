@@ -10,7 +10,7 @@ use tidecast_wire::layout::Layout;
 use tidecast_wire::message::{Message, Notice, Request, ToConsole, ToEdge};
 use tidecast_wire::pacer::Pacer;
 use tidecast_wire::refusal::Refusal;
-use tidecast_wire::relay::{Lease, RelayNotice, RelayRequest, Ticket};
+use tidecast_wire::relay::{Grant, Lease, RelayNotice, RelayRequest, Ticket};
 use tidecast_wire::studio::CopyId;
 use tidecast_wire::time::Time;
 
@@ -79,7 +79,7 @@ struct Entry {
 
 /// A console that has been admitted.
 struct Visit {
-    layout: Layout,
+    copy: CopyId,
     holder: u64,
     place: (ConsoleId, Arc<Place>),
     fetches: Fetches,
@@ -122,20 +122,22 @@ impl TicketTable {
         let (room, lease) = ((&self.shared.stats.connections, self.most_consoles()), &self.lease);
         let Some(entry) = &mut self.entries[session_id] else { return Ok(()) };
         let Some((layout, ticket)) = entry.unchecked else { return Ok(()) };
-        let Some(end) = lease.check(now, &ticket, &layout).transpose()? else { return Ok(()) };
+        let Some(Grant { copy, until }) = lease.check(now, &ticket, &layout).transpose()? else {
+            return Ok(());
+        };
         entry.unchecked = None;
-        if entry.visit.as_ref().is_some_and(|it| it.layout != layout) {
+        if entry.visit.as_ref().is_some_and(|it| it.copy != copy) {
             return Err(Refusal::BadToken);
-        } else if !blocks.holds(&CopyId::common(layout)) {
+        } else if !blocks.holds(&copy) {
             return Err(Refusal::Filling);
         }
         if entry.visit.is_none() {
             let holder = ticket.holder.to_string().parse().expect("a number is a valid name");
             let place = self.shared.places.take(&holder, room).ok_or(Refusal::Overloaded)?;
-            let mut fetches = Fetches::new(CopyId::common(layout), lease.slowest_line_bps);
+            let mut fetches = Fetches::new(copy, lease.slowest_line_bps);
             fetches.shortens_proofs = true;
             entry.visit = Some(Box::new(Visit {
-                layout,
+                copy,
                 holder: ticket.holder,
                 place: (holder, place),
                 fetches,
@@ -151,7 +153,7 @@ impl TicketTable {
             visit.ticket_bps = ticket.rate_bps.min(lease.fastest_line_bps);
             visit.set_rate(now);
         }
-        entry.until = end;
+        entry.until = until;
         Ok(())
     }
 
@@ -207,7 +209,7 @@ impl Visit {
         match request {
             Request::Fetch(blocks) => {
                 self.fetches.push_all(blocks, tell)?;
-                store.expect(&CopyId::common(self.layout), self.holder, &mut self.fetches.blocks());
+                store.expect(&self.copy, self.holder, &mut self.fetches.blocks());
             }
             Request::Allow(bps) => {
                 self.asked_bps = bps;

@@ -339,7 +339,7 @@ fn a_cache_is_named_with_its_origins_tickets_and_its_own_key_gets_nothing() {
     assert_eq!(holders.admit(now, (&second, &layout), 1).err(), Some(Refusal::Overloaded));
     let later = now + Duration::from_secs(9);
     holders.sweep(later);
-    let until = holders.admit(later, (&second, &layout), 1).unwrap().until;
+    let until = holders.admit(later, (&second, &layout), 1).unwrap().grant.until;
     assert_eq!(holders.check(until, &second, &layout), Err(Refusal::TokenExpired));
 }
 

@@ -262,6 +262,30 @@ fn a_cache_fetches_a_chunk_once_for_all_who_miss_it_together() {
     });
 }
 
+#[test]
+fn a_cache_fetches_a_studios_chunk_though_it_has_the_same_bytes_for_another() {
+    Bridge::run("192.0.2.", "/24", |bridge| {
+        let (work, _edge) = start_fleet(bridge, "1GB");
+        let _origin = bridge.on_new_host(RELAYS[0], || start_relay(&work, RELAYS[0]));
+        let _nginx = start_cache(bridge, &work, 30);
+        work.run("certificate issue-studio --fleet fleet game --dir ci");
+        work.publish("patch", 1 << 20);
+        wait_to_hold(&work, 2, &["patch"]);
+        bridge.on_new_host(11, || get(&work, 11, "--unicast-only --max-rate 4Mbit")).succeed();
+        let kept = || {
+            let keys = work.tool("grep", &["-rah", "^KEY: ", "disk/chunks"]);
+            let (path, _) = last_request(&work);
+            keys.lines().filter(|key| key.contains(&path)).count()
+        };
+        wait_for("the cache to keep the chunk", || kept() == 1);
+        work.run("publish --fleet ci patch --name game-1");
+        wait_for("both titles", || work.status()["relays"][2]["titles"][1].is_string());
+        let get = "get --fleet fleet game-1 -o copy --unicast-only --max-rate 4Mbit";
+        bridge.on_new_host(12, || work.start(get)).succeed();
+        wait_for("the cache to keep it again", || kept() == 2);
+    });
+}
+
 /// The path and the ticket of a console's last request to the cache.
 fn last_request(work: &Workdir) -> (String, String) {
     let log = fs::read_to_string(work.path("requests")).unwrap();

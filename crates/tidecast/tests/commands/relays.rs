@@ -3,7 +3,6 @@
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use rustix::process::Signal;
 use serde_json::Value;
@@ -103,22 +102,28 @@ fn a_relay_serves_a_studios_title_to_players_and_not_to_the_studio() {
     });
 }
 
-/// A known limit. Consoles ask a relay or a cache for an object by its hash.
 #[test]
-#[should_panic(expected = "it had the file at once")]
 fn a_relay_takes_as_long_to_fill_with_a_file_that_it_holds_for_another_studio() {
-    static HAS_FILLED: AtomicBool = AtomicBool::new(false);
     Bridge::run("192.0.2.", "/24", |bridge| {
         let (work, _edge) = start_fleet(bridge, "1GB");
         work.run("certificate issue-studio --fleet fleet game --dir ci");
-        work.publish("rival-file", OBJECT as usize);
+        let hash = work.publish("rival-file", OBJECT as usize);
         let _relay = bridge.on_new_host(RELAYS[0], || start_relay(&work, RELAYS[0]));
         wait_to_hold(&work, 0, &["rival-file"]);
+        let before = bridge.bytes(RELAYS[0], RECEIVED);
         work.run("publish --fleet ci rival-file --name game-1");
         wait_for("both titles", || state(&work, 0)["titles"][1].is_string());
-        HAS_FILLED.store(copies(&work).len() == 2, Relaxed);
+        assert_eq!(copies(&work).len(), 2, "it had the file at once");
+        assert!(bridge.bytes(RELAYS[0], RECEIVED) - before > OBJECT);
+
+        work.run("withdraw --fleet fleet rival-file");
+        wait_for("the rival's copy to go", || copies(&work).len() == 1);
+        let before = bridge.bytes(RELAYS[0], SENT);
+        let get = "get --fleet fleet game-1 -o copy --unicast-only";
+        bridge.on_new_host(11, || work.start(get)).succeed();
+        assert_eq!(work.hash("copy"), hash);
+        assert!(bridge.bytes(RELAYS[0], SENT) - before > OBJECT / 4);
     });
-    assert!(HAS_FILLED.load(Relaxed), "it had the file at once");
 }
 
 #[test]

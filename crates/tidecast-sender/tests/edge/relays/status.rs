@@ -39,7 +39,8 @@ fn a_relay_with_the_object_of_a_lost_publish_is_not_taken_to_have_the_title_of_t
     let lost = Layout::new(ObjectId([9; 32]), 1 << 20, 14).unwrap();
     for (at, layout, held) in [(1200, lost, 0), (2400, shard.title().layout, 1)] {
         shard.run_until(at);
-        let holdings = Some(vec![holding(0.into(), &layout)]);
+        let holdings =
+            Some(vec![holding(0.into(), &tidecast_wire::studio::CopyId::common(layout))]);
         let state = RelayState { titles: vec![0], holdings, ..RelayState::default() };
         let (sent, caches) = (shard.edge.now, Vec::new());
         ask(&mut shard, RELAY, RelayRequest::Report { sent, state, caches });
