@@ -57,6 +57,7 @@ it is. Commit 400fe04 is version 0.1.0. The carousel is whole for the last time 
 | [Console planner](console-planner.md) | Which channels does it join, and when? |
 | [Last blocks](last-blocks.md), [Small gaps](small-gaps.md) | When is unicast worth more than waiting for a channel? |
 | [Unicast congestion control](unicast-congestion-control.md) | Which controller runs on its QUIC connection? |
+| [Reordered unicast](reordered-unicast.md) | How does QUIC fill a path that reorders? |
 | [File sink](file-sink.md) | How does a download resume safely? |
 | [Scratch space](scratch-space.md) | Where do coded rows wait, and what does their decode cost? |
 | [Slow sinks](slow-sinks.md) | How long should a slow disk hold a download back? |

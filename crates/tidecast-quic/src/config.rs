@@ -11,6 +11,7 @@ use quinn_proto::{
 use tidecast_wire::layout::MAX_UDP_PAYLOAD;
 use tidecast_wire::message::ALPN;
 
+use crate::client_tls::{ClientTls, PeersHeaderKey};
 use crate::congestion::SideChannel;
 use crate::server_tls::ServerTls;
 
@@ -33,10 +34,21 @@ const LEAST_UDP_PAYLOAD: u16 = 1232;
 const SUITE: &str = "the TLS provider has QUIC's initial cipher suite";
 
 /// A console's settings.
-pub(crate) fn client(
-    mut tls: rustls::ClientConfig,
-    side_channel: Arc<SideChannel>,
-) -> ClientConfig {
+pub(crate) struct Client {
+    tls: Arc<QuicClientConfig>,
+    transport: Arc<TransportConfig>,
+}
+
+impl Client {
+    /// Those of one connection, which will fill in `key`.
+    pub fn sharing(&self, key: PeersHeaderKey) -> ClientConfig {
+        let mut config = ClientConfig::new(Arc::new(ClientTls { tls: self.tls.clone(), key }));
+        config.transport_config(self.transport.clone());
+        config
+    }
+}
+
+pub(crate) fn client(mut tls: rustls::ClientConfig, side_channel: Arc<SideChannel>) -> Client {
     tls.alpn_protocols = vec![ALPN.to_vec()];
     let mut transport = transport(CONSOLE_WINDOW, side_channel);
     transport.max_concurrent_bidi_streams(0u8.into()).max_concurrent_uni_streams(2u8.into());
@@ -44,9 +56,7 @@ pub(crate) fn client(
     let mut prompt = AckFrequencyConfig::default();
     prompt.ack_eliciting_threshold(0u8.into());
     transport.ack_frequency_config(Some(prompt));
-    let mut config = ClientConfig::new(Arc::new(QuicClientConfig::try_from(tls).expect(SUITE)));
-    config.transport_config(Arc::new(transport));
-    config
+    Client { tls: Arc::new(tls.try_into().expect(SUITE)), transport: Arc::new(transport) }
 }
 
 /// An edge's settings.

@@ -9,17 +9,19 @@ use std::time::Duration;
 use bytes::Bytes;
 use quinn_proto::{ConnectionHandle, Dir, Event, Side, StreamEvent};
 use tidecast_wire::message::{
-    Addition, CALM_REPORTS, MAX_NOTICE_LEN, MAX_REQUEST_LEN, Message, ToConsole,
+    Addition, CALM_REPORTS, MAX_NOTICE_LEN, MAX_REQUEST_LEN, Message, ToConsole, ToEdge,
 };
 use tidecast_wire::pacer::Pacer;
 use tidecast_wire::time::Time;
 use tidecast_wire::varint::WireError;
 
-use crate::acks::{AckHold, AckWait};
+use crate::acks::{AckHold, AckWait, DATA_BYTES};
 use crate::congestion::SideChannel;
 use crate::hearing::Hearing;
+use crate::intake::{Intake, TELLING};
 use crate::last_flight::LastFlight;
 use crate::pacing::{MAX_BATCH, Pacing};
+use crate::resequencer::LATEST;
 use crate::stream::Stream;
 use crate::{ConnectionEvent, Transmit, clock};
 
@@ -48,6 +50,8 @@ const URGENT_ROUND_TRIP: Duration = Duration::from_millis(1500);
 pub struct Connection {
     pub(crate) handle: ConnectionHandle,
     pub(crate) quic: quinn_proto::Connection,
+    /// Only a console has one.
+    pub(crate) intake: Option<Box<Intake>>,
     /// A limit on its congestion window, for a path whose queue QUIC can't see.
     pub max_window: Option<u64>,
     /// Whether anything has come in or been queued since the last transmit.
@@ -61,6 +65,8 @@ pub struct Connection {
     ack_hold: AckHold,
     pub(crate) ack_wait: AckWait,
     hearing: Hearing,
+    /// How long the console says that it holds packets, and until when that is believed.
+    peers_hold: (Duration, Time),
     /// Whether the edge has dropped a data stream since that was last asked.
     data_dropped: bool,
     last_flight: LastFlight,
@@ -91,12 +97,17 @@ pub struct Connection {
 }
 
 impl Connection {
-    pub(crate) fn new(handle: ConnectionHandle, quic: quinn_proto::Connection) -> Self {
+    pub(crate) fn new(
+        handle: ConnectionHandle,
+        quic: quinn_proto::Connection,
+        intake: Option<Box<Intake>>,
+    ) -> Self {
         let (last_flight, control, data, control_out, data_out) = Default::default();
         Self {
             handle,
             path: (quic.remote_address(), false),
             quic,
+            intake,
             max_window: None,
             dirty: true,
             deadline: None,
@@ -104,6 +115,7 @@ impl Connection {
             ack_hold: AckHold::default(),
             ack_wait: AckWait::default(),
             hearing: Hearing::default(),
+            peers_hold: Default::default(),
             data_dropped: false,
             last_flight,
             control,
@@ -132,7 +144,7 @@ impl Connection {
 
     /// When [`crate::Endpoint::transmit`] must next be called for it.
     pub fn deadline(&self) -> Option<Time> {
-        self.deadline
+        self.deadline.into_iter().chain(self.intake.as_ref().and_then(|it| it.deadline())).min()
     }
 
     /// Whether it has ended, or should be closed. [`Self::poll`] says why.
@@ -195,9 +207,10 @@ impl Connection {
 
     /// Whether the edge has given up data since the last call. Ask before [`Self::receive`].
     pub fn take_data_dropped(&mut self) -> bool {
+        let at_console = self.quic.side() == Side::Client;
         let has_reset =
             |id| self.quic.recv_stream(id).received_reset().is_ok_and(|it| it.is_some());
-        if self.data.id.is_some_and(has_reset) {
+        if at_console && self.data.id.is_some_and(has_reset) {
             (self.data, self.data_dropped) = (Stream::default(), true);
         }
         std::mem::take(&mut self.data_dropped)
@@ -280,6 +293,10 @@ impl Connection {
                 Some(Message::Coasting(millis)) if at_console => {
                     self.ack_hold.on_coasting(Duration::from_millis(millis.into()))
                 }
+                Some(Message::Resequencing(millis)) if !at_console => {
+                    let hold = LATEST.min(Duration::from_millis(millis.into()));
+                    self.peers_hold = (hold, self.last_sent + 3 * TELLING);
+                }
                 Some(message) => each(message),
                 // It was of a kind that this build doesn't know.
                 None if rest.is_empty() => {}
@@ -351,6 +368,20 @@ impl Connection {
         if self.quic.side() == Side::Client {
             self.ack_hold.on_packet(arrived, bytes);
         }
+        // Only data can fill a window, and a crowd on channels should send nothing more.
+        let intake = self.intake.as_mut().filter(|_| bytes >= DATA_BYTES);
+        if let Some(hold) = intake.and_then(|intake| intake.take_telling(arrived)) {
+            let mut datagram = Vec::new();
+            ToEdge::Resequencing(hold.as_millis() as u8).encode(&mut datagram);
+            // An edge that is not told only keeps a smaller window.
+            let _ = self.quic.datagrams().send(datagram.into(), false);
+        }
+    }
+
+    /// How long the console may sit on packets before it acknowledges them.
+    pub(crate) fn peers_hold(&self, now: Time) -> Duration {
+        let (hold, until) = self.peers_hold;
+        if now < until { hold } else { Duration::ZERO }
     }
 
     /// Tells the console that the edge's controller coasts for `time`.

@@ -17,6 +17,8 @@ pub fn shard_of(packet: &[u8], shards: usize) -> Option<usize> {
 
 /// The length of the IDs that an edge or a relay gives its connections.
 pub(crate) const SERVER_ID_LEN: usize = 8;
+/// The same for a console's.
+pub(crate) const CONSOLE_ID_LEN: usize = 4;
 
 /// Whether a packet is from a console that has yet to hear from this server. That takes no key to tell.
 pub fn is_from_newcomer(packet: &[u8]) -> bool {

@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
 use quinn_proto::{
-    ClientConfig, ConnectError, ConnectionHandle, ConnectionId, DatagramEvent, EndpointConfig,
-    EndpointEvent, Incoming, ServerConfig,
+    ConnectError, ConnectionHandle, ConnectionId, DatagramEvent, EndpointConfig, EndpointEvent,
+    Incoming, ServerConfig,
 };
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -16,7 +16,9 @@ use tidecast_wire::time::Time;
 
 use crate::clock::instant;
 use crate::congestion::SideChannel;
-use crate::connection_id::{SERVER_ID_LEN, ShardIds};
+use crate::connection_id::{CONSOLE_ID_LEN, SERVER_ID_LEN, ShardIds};
+use crate::intake::{Delivery, Intake};
+use crate::packet_number::Head;
 use crate::{Connection, Transmit, config};
 
 /// quinn takes ownership of each datagram, so they are cut from blocks of this size.
@@ -34,7 +36,7 @@ const MAX_ANSWERS: usize = 1024;
 pub struct Endpoint {
     quic: quinn_proto::Endpoint,
     /// A console's settings, and the name in its edges' certificates.
-    client: Option<(ClientConfig, String)>,
+    client: Option<(config::Client, String)>,
     side_channel: Arc<SideChannel>,
     rng: StdRng,
     is_swamped: bool,
@@ -60,13 +62,6 @@ pub enum Arrival {
     ProbeAnswer(Availability),
     /// Nothing that any connection needs.
     Dropped,
-}
-
-/// A datagram on its way to its connection.
-pub struct Delivery {
-    event: quinn_proto::ConnectionEvent,
-    arrived: Time,
-    bytes: usize,
 }
 
 /// What an edge says of itself in answer to a probe.
@@ -135,7 +130,7 @@ impl Endpoint {
         seed: [u8; 32],
     ) -> Self {
         let mut rng = StdRng::from_seed(seed);
-        let len = if server.is_some() { SERVER_ID_LEN } else { 4 };
+        let len = if server.is_some() { SERVER_ID_LEN } else { CONSOLE_ID_LEN };
         let ids = ShardIds { shard, shards, len, rng: StdRng::from_rng(&mut rng) };
         let mut config = EndpointConfig::default();
         config.cid_generator(move || Box::new(ids.clone())).rng_seed(Some(rng.random()));
@@ -152,11 +147,13 @@ impl Endpoint {
 
     /// Starts a console's handshake.
     pub fn connect(&mut self, now: Time, edge: SocketAddr) -> Result<Connection, ConnectError> {
-        let (mut config, name) = self.client.clone().ok_or(ConnectError::NoDefaultClientConfig)?;
+        let (client, name) = self.client.as_ref().ok_or(ConnectError::NoDefaultClientConfig)?;
+        let intake = Box::new(Intake::new());
+        let mut config = client.sharing(intake.key.clone());
         let first_id = ConnectionId::new(&self.rng.random::<[u8; 20]>());
         config.initial_dst_cid_provider(Arc::new(move || first_id));
-        let (handle, quic) = self.quic.connect(instant(now), config, edge, &name)?;
-        Ok(Connection::new(handle, quic))
+        let (handle, quic) = self.quic.connect(instant(now), config, edge, name)?;
+        Ok(Connection::new(handle, quic, Some(intake)))
     }
 
     /// Asks an edge whether it is there, without the cost of a handshake.
@@ -188,7 +185,8 @@ impl Endpoint {
         }
         match self.route(arrived, from, datagram) {
             Some(DatagramEvent::ConnectionEvent(to, event)) => {
-                Arrival::ForConnection(to, Delivery { event, arrived, bytes: datagram.len() })
+                let (bytes, head) = (datagram.len(), Head::of(datagram));
+                Arrival::ForConnection(to, Delivery { event, arrived, bytes, head })
             }
             Some(DatagramEvent::NewConnection(incoming)) => Arrival::Incoming(Box::new(incoming)),
             // A console sends no stateless resets. Each is nearly as large as the packet that drew
@@ -203,9 +201,25 @@ impl Endpoint {
 
     /// Gives a connection its datagram.
     pub fn deliver(&mut self, connection: &mut Connection, delivery: Delivery) {
-        let Delivery { event, arrived, bytes } = delivery;
+        let Some(intake) = &mut connection.intake else { return self.read(connection, delivery) };
+        let arrived = delivery.arrived;
+        if let Some(delivery) = intake.push(delivery) {
+            self.read(connection, delivery);
+        }
+        self.read_held(arrived, connection);
+    }
+
+    fn read_held(&mut self, now: Time, connection: &mut Connection) {
+        while let Some(delivery) = connection.intake.as_mut().and_then(|it| it.pop(now)) {
+            self.read(connection, delivery);
+        }
+    }
+
+    fn read(&mut self, connection: &mut Connection, delivery: Delivery) {
+        let Delivery { event, arrived, bytes, .. } = delivery;
         // Another connection's timer may have found a loss since the last packet.
         self.side_channel.take_outcome();
+        self.side_channel.set_peers_hold(connection.peers_hold(arrived));
         connection.quic.handle_event(event);
         connection.note_packet(arrived, bytes, self.side_channel.take_outcome());
         if let Some(time) = self.side_channel.take_coast() {
@@ -217,7 +231,7 @@ impl Endpoint {
     pub fn accept(&mut self, now: Time, incoming: Incoming) -> Option<Connection> {
         self.buffer.clear();
         match self.quic.accept(incoming, instant(now), &mut self.buffer, None) {
-            Ok((handle, quic)) => Some(Connection::new(handle, quic)),
+            Ok((handle, quic)) => Some(Connection::new(handle, quic, None)),
             Err(error) => {
                 error.response.inspect(|answer| self.answer(answer));
                 None
@@ -249,6 +263,9 @@ impl Endpoint {
         connection: &mut Connection,
         buffer: &mut Vec<u8>,
     ) -> Option<Transmit> {
+        if connection.intake.as_mut().is_some_and(|intake| intake.run_timer(now)) {
+            self.read_held(now, connection);
+        }
         self.side_channel.set_now(now, connection.ack_wait.allowance(now));
         self.side_channel.limit_window(connection.max_window);
         if !connection.has_bare_path()

@@ -5,6 +5,7 @@
 //! comes from the seed that an [`Endpoint`] is given.
 
 mod acks;
+mod client_tls;
 mod clock;
 mod config;
 mod congestion;
@@ -13,8 +14,11 @@ mod connection_id;
 mod endpoint;
 mod event;
 mod hearing;
+mod intake;
 mod last_flight;
 mod pacing;
+mod packet_number;
+mod resequencer;
 mod server_tls;
 mod stream;
 
@@ -23,8 +27,9 @@ use std::net::SocketAddr;
 pub use acks::DATA_BYTES;
 pub use connection::Connection;
 pub use connection_id::{is_from_newcomer, shard_of};
-pub use endpoint::{Arrival, Availability, Delivery, Endpoint, PROBE};
+pub use endpoint::{Arrival, Availability, Endpoint, PROBE};
 pub use event::ConnectionEvent;
+pub use intake::Delivery;
 pub use quinn_proto::{ConnectionHandle, Incoming};
 
 /// Datagrams to send, which fill the buffer that the caller passed.

@@ -64,6 +64,7 @@ const KIND_OWN: u64 = 1;
 const KIND_BLOCK: u64 = 2;
 const KIND_COASTING: u64 = 4;
 const KIND_HASHES: u64 = 5;
+const KIND_RESEQUENCING: u64 = 6;
 
 /// One message, in the direction that `Own` belongs to.
 #[derive(Clone, Debug, PartialEq)]
@@ -91,6 +92,9 @@ pub enum Message<'a, Own> {
     /// Lets the console acknowledge data less often for so many milliseconds. It goes in a QUIC
     /// datagram. The console's connection acts on it, and does not pass it on.
     Coasting(u16),
+    /// Says that the console holds packets for up to so many milliseconds, to put them in order.
+    /// It goes the other way, and is handled likewise.
+    Resequencing(u8),
 }
 
 /// A message from a console.
@@ -520,6 +524,10 @@ impl<'a, Own: Addition> Message<'a, Own> {
                 varint::put(&mut head, (*first).into());
                 tail = bytes;
             }
+            Self::Resequencing(millis) => {
+                varint::put(&mut head, KIND_RESEQUENCING);
+                varint::put(&mut head, (*millis).into());
+            }
             Self::Coasting(millis) => {
                 varint::put(&mut head, KIND_COASTING);
                 varint::put(&mut head, (*millis).into());
@@ -569,6 +577,9 @@ impl<'a, Own: Addition> Message<'a, Own> {
                 first: body.varint()?.try_into().map_err(|_| MALFORMED)?,
                 bytes: body.rest(),
             }),
+            KIND_RESEQUENCING => {
+                Some(Self::Resequencing(body.varint()?.try_into().map_err(|_| MALFORMED)?))
+            }
             KIND_COASTING => {
                 Some(Self::Coasting(body.varint()?.try_into().map_err(|_| MALFORMED)?))
             }

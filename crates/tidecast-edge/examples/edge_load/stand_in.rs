@@ -212,7 +212,9 @@ impl StandIn {
                         Message::Block { bytes, .. } => {
                             deeds.block_bytes.fetch_add(bytes.len() as u64, Relaxed);
                         }
-                        Message::Hashes { .. } | Message::Coasting(_) => {}
+                        Message::Hashes { .. }
+                        | Message::Coasting(_)
+                        | Message::Resequencing(_) => {}
                         Message::Own(notice) => heard.push(Message::Own(notice)),
                         Message::Draft(frame) => heard.push(Message::Draft(frame)),
                     })?

@@ -81,6 +81,8 @@ pub(super) struct Bbr {
     squeezed_rounds: u8,
     /// quinn's, which leaves out the time that the peer sat on an acknowledgement.
     pub smoothed_rtt: Duration,
+    /// How long the console holds packets to put them in order.
+    pub peers_hold: Duration,
     loss_limit: LossLimit,
     /// Since when the bandwidth has been about this.
     steady: (Time, f64),
@@ -97,6 +99,7 @@ impl Bbr {
             min_rtt_seen: now,
             squeezed_rounds: 0,
             smoothed_rtt: INITIAL_RTT,
+            peers_hold: Duration::ZERO,
             loss_limit: LossLimit::new(),
             steady: (now, 0.0),
             coast: None,
@@ -179,7 +182,7 @@ impl Bbr {
         if ack.ends_round && !ack.round.app_limited {
             self.loss_limit.count(&ack.round);
             self.age_rates();
-            let queue = ack.rtt - self.min_rtt;
+            let queue = self.queue(ack.rtt);
             self.coast.iter_mut().for_each(|coast| coast.end_round(ack, queue));
             let has_slowed = |coast: &Coast| f64::from(GROWTH) * ack.rate < coast.rate;
             if queue > 2 * MAX_ACK_DELAY && self.coast.as_ref().is_some_and(has_slowed) {
@@ -196,7 +199,13 @@ impl Bbr {
 
     /// A console acknowledges in batches, and the sender must not stop while one gathers.
     fn ack_batch(&self) -> f64 {
-        self.ack_sizes.into_iter().max().unwrap_or_default().into()
+        let held = self.bandwidth() * self.peers_hold.as_secs_f64();
+        held + f64::from(self.ack_sizes.into_iter().max().unwrap_or_default())
+    }
+
+    /// The part of a round trip that was surely spent in a queue.
+    fn queue(&self, rtt: Duration) -> Duration {
+        rtt.saturating_sub(self.min_rtt + self.peers_hold)
     }
 
     fn is_starting(&self) -> bool {
@@ -205,7 +214,8 @@ impl Bbr {
 
     fn update_min_rtt(&mut self, now: Time, ack: &Ack) {
         if ack.ends_round {
-            let squeezed = self.smoothed_rtt > self.min_rtt.mul_f64(WINDOW_GAIN) + 3 * HOST_DELAY;
+            let squeezed = self.queue(self.smoothed_rtt)
+                > self.min_rtt.mul_f64(WINDOW_GAIN - 1.0) + 3 * HOST_DELAY;
             self.squeezed_rounds =
                 if squeezed { self.squeezed_rounds.saturating_add(1) } else { 0 };
         }
@@ -237,7 +247,7 @@ impl Bbr {
         let round = &ack.round;
         self.loss_limit.count(round);
         if !round.app_limited && !self.is_starting() {
-            let queued = self.smoothed_rtt > self.min_rtt + HOST_DELAY;
+            let queued = self.queue(self.smoothed_rtt) > HOST_DELAY;
             self.loss_limit.adjust(now, round, queued, self.product() + self.ack_batch());
         }
         // A round in which the sender held back says nothing against the rates before it.
@@ -246,7 +256,7 @@ impl Bbr {
             self.forget_burst(ack);
         }
         // A sender that holds back ages no rates, and would flood a collapsed link for ever.
-        if held_back && ack.rtt > self.min_rtt + LONG_QUEUE && round.lost > round.delivered {
+        if held_back && self.queue(ack.rtt) > LONG_QUEUE && round.lost > round.delivered {
             self.lower_rates(ack.rate.max(self.bandwidth() / 2.0) as f32);
         }
         self.state = self.next_state(ack, held_back);
@@ -264,7 +274,7 @@ impl Bbr {
     /// If a queue stands and far less than the bandwidth gets through, what the last probe gained came
     /// from a token bucket, which is now empty.
     fn forget_burst(&mut self, ack: &Ack) {
-        let is_queued = ack.rtt > self.min_rtt + 2 * HOST_DELAY;
+        let is_queued = self.queue(ack.rtt) > 2 * HOST_DELAY;
         if is_queued && f64::from(GROWTH) * ack.rate < DOWN_GAIN * self.bandwidth() {
             self.lower_rates(self.earlier_bandwidth().max(ack.rate as f32));
         }

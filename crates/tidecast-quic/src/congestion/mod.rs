@@ -36,7 +36,8 @@ const UNPACED: u64 = 1 << 32;
 /// endpoint is driving. It is also those controllers' factory.
 #[derive(Default)]
 pub(crate) struct SideChannel {
-    /// These four are in nanoseconds.
+    /// These five are in nanoseconds.
+    peers_hold: AtomicU64,
     coast: AtomicU64,
     now: AtomicU64,
     ack_allowance: AtomicU64,
@@ -74,6 +75,11 @@ impl SideChannel {
     pub fn pace(&self, bytes: u64) {
         self.batch.store(bytes, Relaxed);
         self.window.store(0, Relaxed);
+    }
+
+    /// The sender of the next acknowledgement holds packets for up to this long.
+    pub fn set_peers_hold(&self, hold: Duration) {
+        self.peers_hold.store(hold.as_nanos() as u64, Relaxed);
     }
 
     pub fn limit_window(&self, bytes: Option<u64>) {
@@ -152,6 +158,7 @@ impl congestion::Controller for Controller {
     fn on_end_acks(&mut self, now: Instant, in_flight: u64, app_limited: bool, _: Option<u64>) {
         let now = clock::time(now);
         self.in_flight = in_flight;
+        self.model.peers_hold = Duration::from_nanos(self.side_channel.peers_hold.load(Relaxed));
         self.silence.end();
         self.watch_for_silence(now);
         if let Some(ack) = self.rounds.on_ack(now, app_limited)

@@ -3,6 +3,8 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
 use tidecast_fabric::{Change, Household, LineKind, Rival};
 use tidecast_wire::message::{Notice, Request, ToConsole};
 use tidecast_wire::time::Time;
@@ -30,6 +32,8 @@ struct Transfer {
     up: VecDeque<(Time, Vec<u8>)>,
     /// Packets that the edge has sent.
     sent: usize,
+    /// How much later than the others the next packet comes down.
+    lateness: Box<dyn FnMut() -> Duration>,
 }
 
 impl Transfer {
@@ -55,6 +59,7 @@ impl Transfer {
             down,
             up,
             sent: 0,
+            lateness: Box::new(Duration::default),
         }
     }
 
@@ -84,8 +89,10 @@ impl Transfer {
         }
         for datagram in self.edge.send(self.now).0 {
             self.sent += 1;
-            self.down
-                .extend(self.line.down(self.now, datagram.len(), false).map(|at| (at, datagram)));
+            if let Some(at) = self.line.down(self.now, datagram.len(), false) {
+                let at = at + (self.lateness)();
+                self.down.insert(self.down.partition_point(|it| it.0 <= at), (at, datagram));
+            }
         }
     }
 
@@ -236,4 +243,25 @@ fn a_line_that_was_slow_for_some_seconds_is_soon_refilled() {
     };
     let shares = Vec::from_iter((60..120).step_by(5).map(share));
     assert!(shares.iter().all(|it| *it > 0.85), "{shares:?}");
+}
+
+#[test]
+fn a_line_that_reorders_is_filled() {
+    let orders = [(0.0, 0), (0.001, 10), (0.01, 30), (0.1, 10), (0.2, 3), (0.2, 10), (0.5, 5)];
+    let mut worst: f64 = 1.0;
+    for (mbit, delay, loss) in
+        [(10, 10, 0.0), (100, 10, 0.0), (100, 2, 0.0), (100, 10, 0.01), (500, 5, 0.0)]
+    {
+        let shares = orders.map(|(late_share, by)| {
+            let mut transfer =
+                Transfer::new(0, mbit, &LineKind { delay: ms(delay), loss, ..line() });
+            let mut rng = SmallRng::seed_from_u64(1);
+            transfer.lateness = Box::new(move || ms(by) * rng.random_bool(late_share).into());
+            transfer.run(ms(4000));
+            transfer.run(ms(2000))
+        });
+        println!("{mbit} Mbit/s, {delay} ms, loss of {loss}: {shares:.2?}");
+        worst = shares.into_iter().fold(worst, f64::min);
+    }
+    assert!(worst > 0.85, "{worst}");
 }

@@ -15,9 +15,7 @@ fn assert_quick(fault: &str, line: &str, most: f64) {
     assert!(download.line_stretch < most, "slower than its path allows: {download:?}");
 }
 
-/// A known issue. QUIC takes late packets for lost ones.
 #[test]
-#[should_panic(expected = "slower than its path allows")]
 fn unicast_fills_a_line_that_reorders() {
     assert_quick("reordering", "bare+no-multicast+line=100+gb=0.12+scale=1", 1.6);
 }
