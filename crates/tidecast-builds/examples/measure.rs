@@ -66,7 +66,7 @@ fn apply(shelf: &Path, folder: &Path) -> Outcome {
     let (timer, free) = (Timer::start(index.size), free_bytes(folder));
     let mut source =
         Shelf { shelf, folder, arriving: None, least_free: free, sampled: Instant::now() };
-    let patches = update(&mut disk, &mut source, &index, Request::default())?;
+    let patches = update(&mut disk, &mut source, &index, Request::default())?.patches;
     let (peak, growth) = (mb(free - source.least_free), mb(free) - mb(free_bytes(folder)));
     timer.print(&format!("{patches} patch applied in {peak:.1} MB of disk ({growth:.1} for good)"));
     Ok(())

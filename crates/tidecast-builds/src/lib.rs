@@ -52,6 +52,6 @@ pub mod internals {
     pub use crate::manifest::{Draft, Kind, Manifest, hash_piece};
     pub use crate::pack::{Buffers, Copy, Extent, Recipe, Table};
     pub use crate::update::{
-        PiecesTable, Record, Request, Source, Stamp, preload, put_back_on, update,
+        Outcome, PiecesTable, Record, Request, Source, Stamp, preload, put_back_on, update,
     };
 }

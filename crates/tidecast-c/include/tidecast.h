@@ -246,6 +246,8 @@ typedef struct tidecast_progress {
     tidecast_stage stage;
     // Always 0.
     uint32_t reserved;
+    // 1 once a download to a folder has ended with every file read and found right. It stays 0 after a quick update.
+    uint64_t verified;
 } tidecast_progress;
 
 // The bytes from `start` up to, and not including, `end`. This struct never grows.
@@ -300,6 +302,8 @@ typedef struct tidecast_options {
     // The product that the name and the folder are for, as `tidecast publish` printed it, or NULL. A build of
     // another is refused. A build that states no product, or a folder with no record, is taken to be of this one.
     const char *product;
+    // If this is not 0, `tidecast_download_to_folder` reads and repairs every file, even in an update.
+    uint64_t full_check;
 } tidecast_options;
 
 // What a name stands for.
@@ -519,8 +523,10 @@ tidecast_status tidecast_file_proven_bytes(const struct tidecast_file *file,
 // Syncs and frees a file, or does nothing with NULL. An unfinished one stays on disk, to be resumed.
 void tidecast_file_free(struct tidecast_file *file);
 
-// Installs, updates or repairs the folder at `path`, and returns once every file of the build is
-// proven and synced. It keeps trying as `tidecast_download_to_file` does. The options' `expected_hash`
+// Installs, updates or repairs the folder at `path`, and returns once all that it wrote is proven and synced.
+// An update is quick: it leaves the files that it has no need to change. With the option `full_check`, or with
+// nothing to update, it reads and repairs every file, and then sets the progress's `verified`.
+// It keeps trying as `tidecast_download_to_file` does. The options' `expected_hash`
 // is then the build's, as `tidecast publish` printed it, and `old_version` and wanted ranges have no
 // effect. On success it fills the 32 bytes at `hash`, which may be NULL.
 tidecast_status tidecast_download_to_folder(const struct tidecast_download *download,
@@ -541,6 +547,12 @@ tidecast_status tidecast_download_replaced(const struct tidecast_download *downl
                                                          const char *path,
                                                          const char *kept_as),
                                            void *context);
+
+// Once a quick update has ended, calls `visit` for each changed file that it had no need to touch, such as the
+// player's settings. The paths are as in `tidecast_download_replaced`.
+tidecast_status tidecast_download_left(const struct tidecast_download *download,
+                                       void (*visit)(void *context, const char *path),
+                                       void *context);
 
 // Calls `visit` for each file of over 64 MiB of which an install has kept only the pieces that differed from
 // the build's. `pieces` is the file that has them, for `tidecast_put_back`. The paths are as in

@@ -36,6 +36,8 @@ pub struct Options {
     /// The product that the name and the folder are for, as `tidecast publish` printed it, or NULL. A build of
     /// another is refused. A build that states no product, or a folder with no record, is taken to be of this one.
     pub product: *const c_char,
+    /// If this is not 0, `tidecast_download_to_folder` reads and repairs every file, even in an update.
+    pub full_check: u64,
 }
 
 // SAFETY: integers and nullable pointers, the last of which is as aligned as any.

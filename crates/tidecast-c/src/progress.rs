@@ -34,6 +34,8 @@ pub struct Progress {
     pub stage: Stage,
     /// Always 0.
     pub reserved: u32,
+    /// 1 once a download to a folder has ended with every file read and found right. It stays 0 after a quick update.
+    pub verified: u64,
 }
 
 /// What a download to a folder is doing. With several patches, it goes through these for each.
@@ -71,6 +73,7 @@ impl From<tidecast_receiver::Progress> for Progress {
             stage_total_bytes: 0,
             stage: Stage::Downloading,
             reserved: 0,
+            verified: 0,
         }
     }
 }

@@ -676,6 +676,27 @@ static void folders(void) {
     CHECK(system("tidecast withdraw --fleet fleet game-1 && tidecast withdraw --fleet fleet game-2") == 0);
 }
 
+static void count_left(void *count, const char *path) {
+    *(int *)count += strcmp(path, "settings") == 0;
+}
+
+static void quick_updates(void) {
+    CHECK(system("mkdir fix && cp small fix && echo quiet >fix/settings && for v in 1 2; do echo $v >fix/code && "
+                 "tidecast publish --fleet fleet fix --name fix-$v --product fix || exit; done") == 0);
+    tidecast_download *it = download_of("fix-1");
+    OK(tidecast_download_to_folder(it, "fixed", NULL));
+    CHECK(last_of(it).verified == 1 && system("echo loud >fixed/settings") == 0);
+    int left = 0;
+    OK(tidecast_download_to_folder(it = download_of("fix-2"), "fixed", NULL));
+    OK(tidecast_download_left(it, count_left, &left));
+    CHECK(left == 1 && last_of(it).verified == 0 && system("grep -qx 2 fixed/code && grep -qx loud fixed/settings") == 0);
+    tidecast_options options = {.size = sizeof options, .name = "fix-1", .token = token, .full_check = 1};
+    OK(tidecast_download_new(client, &options, &it));
+    OK(tidecast_download_to_folder(it, "fixed", NULL));
+    CHECK(last_of(it).verified == 1 && system("grep -qx quiet fixed/settings && grep -qx loud fixed/settings.yours-1") == 0);
+    CHECK(system("tidecast withdraw --fleet fleet fix-1 && tidecast withdraw --fleet fleet fix-2") == 0);
+}
+
 static void count_pieces(void *count, const char *path, const char *pieces) {
     *(int *)count += strcmp(path, "pack") == 0 && strcmp(pieces, "pack.yours-1.pieces") == 0;
 }
@@ -716,7 +737,7 @@ int main(void) {
         CASE(bad_arguments), CASE(pinned_hash), CASE(pause_cancel_and_resume), CASE(several_titles),
         CASE(own_storage), CASE(token_renewal), CASE(refusals), CASE(no_multicast), CASE(empty_title),
         CASE(hotfix), CASE(own_storage_with_scratch), CASE(receiver_without_a_network), CASE(paused_downloads),
-        CASE(folders), CASE(kept_pieces), CASE(repair_in_place),
+        CASE(folders), CASE(quick_updates), CASE(kept_pieces), CASE(repair_in_place),
     };
     token = output_of("cat token");
     for (size_t at = 0; at < sizeof cases / sizeof *cases; at++) {

@@ -41,7 +41,7 @@ def check(number, folder):
     # A small file that 0.5 has half punched may be a save with a hole, so it may be kept.
     files = [it for it in Path(folder).rglob("*") if it.is_file() and ".tidecast" not in it.parts]
     punched = [it.read_bytes() for it in files if it.stat().st_blocks * 512 < it.stat().st_size]
-    said = run(get(NEW, number, folder))
+    said = run(get(NEW, number, folder) + " --full-check")
     assert not Path(folder, ".tidecast/journal").exists(), folder
     found = {str(it.relative_to(folder)): it.read_bytes() for it in Path(folder).rglob("*") if it.is_file()}
     assert all(found.pop(name, None) == data for name, data in BUILDS[number].items()), folder
@@ -89,6 +89,8 @@ up.stop()
 up.program = NEW
 up.start()
 run(f"{NEW} set-product --fleet fleet game game-0 game-1 game-2 game-3")
+write(copy("installed", "quick"), SAVES)
+assert '"slot.sav" is not the build\'s, and was left' in run(get(NEW, 2, "quick")), "a quick update took the slot"
 for folder in ["installed", *killed]:
     write(folder, SAVES)
     check(0, copy(folder, f"{folder}-back"))

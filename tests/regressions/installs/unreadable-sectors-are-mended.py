@@ -16,13 +16,15 @@ def body():
     publish("kestrel-1.1", new)
     with worn_disk():
         install("kestrel-1.0", "disk/game", old, "--unicast-only")
-        for name, build, path, offset, kind in [
-            ("kestrel-1.1", new, "game/main.pak", -1, UNTIL_WRITTEN),
-            ("kestrel-1.0", old, "game/.tidecast/installed", 0, UNTIL_WRITTEN),
-            ("kestrel-1.1", new, "game/main.pak", 5 * MB, FOR_GOOD),
+        # A quick update reads only the first piece, which it replaces.
+        for name, build, path, offset, kind, options in [
+            ("kestrel-1.1", new, "game/main.pak", -1, UNTIL_WRITTEN, ["--full-check"]),
+            ("kestrel-1.0", old, "game/.tidecast/installed", 0, UNTIL_WRITTEN, []),
+            ("kestrel-1.1", new, "game/main.pak", 5 * MB, FOR_GOOD, ["--full-check"]),
+            ("kestrel-1.0", old, "game/main.pak", 0, FOR_GOOD, []),
         ]:
             spoil(f"disk/{path}", offset, kind)
-            code, words = get(name, "disk/game", "--unicast-only")
+            code, words = get(name, "disk/game", "--unicast-only", *options)
             if path.endswith("main.pak"):
                 # What could be read of that piece may have been a mod.
                 kept = Path("disk/game/main.pak.yours-1.pieces")

@@ -35,6 +35,7 @@ struct Shared {
     /// As it was when the last download ended, but for the stage.
     progress: InstallProgress,
     replaced: Vec<Replaced>,
+    left: Vec<String>,
 }
 
 impl InstallControl {
@@ -93,6 +94,16 @@ impl InstallControl {
     /// install fails, since it may be a save.
     pub fn replaced(&self) -> Vec<Replaced> {
         self.shared().replaced.clone()
+    }
+
+    /// Once a quick update has ended, the paths of the changed files that it had no need to touch, such as the
+    /// player's settings. A [full check](crate::Install::checking_fully) would replace them.
+    pub fn left(&self) -> Vec<String> {
+        self.shared().left.clone()
+    }
+
+    pub(super) fn note_left(&self, left: Vec<String>) {
+        self.shared().left = left;
     }
 
     pub(super) fn note(&self, replaced: Replaced) {

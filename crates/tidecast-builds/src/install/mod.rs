@@ -17,7 +17,7 @@ use crate::disk::{Disk, Folder};
 use crate::error::{Result, cant};
 use crate::index::Index;
 use crate::manifest::BuildId;
-use crate::update::{Request, Source, preload, update};
+use crate::update::{Outcome, Request, Source, preload, update};
 
 /// Installs, updates or repairs one folder.
 pub struct Install {
@@ -28,6 +28,7 @@ pub struct Install {
     expected: Option<BuildId>,
     expected_product: Option<Product>,
     replace: bool,
+    checks_fully: bool,
     outwaits_expiry: bool,
 }
 
@@ -40,6 +41,9 @@ pub struct Installed {
     pub size: u64,
     /// How many patches were downloaded and applied.
     pub patches: usize,
+    /// Whether every file of the build was read from the disk, and found right. A quick update proves only what it
+    /// writes, and [lists](InstallControl::left) the other files that it found changed.
+    pub is_verified: bool,
     /// The final counts. See [`InstallProgress::download`].
     pub download: Progress,
 }
@@ -57,6 +61,7 @@ impl Install {
             expected: None,
             expected_product: None,
             replace: false,
+            checks_fully: false,
             outwaits_expiry: false,
         }
     }
@@ -78,6 +83,11 @@ impl Install {
     /// [`AnotherGame`](crate::Error::AnotherGame) if that is of another product.
     pub fn replacing(self) -> Self {
         Self { replace: true, ..self }
+    }
+
+    /// Reads every file, and repairs those that differ. A run that has nothing to update always does.
+    pub fn checking_fully(self) -> Self {
+        Self { checks_fully: true, ..self }
     }
 
     /// Waits for ever for a token in place of one that has expired. Otherwise it does so only once it
@@ -122,7 +132,7 @@ impl Install {
     ) -> Result<Installed> {
         self.options.name = self.options.name.preview().ok_or(crate::error::Error::NotABuild)?;
         self.work_on(folder.as_ref(), events, |disk, source, preview, request| {
-            preload(disk, source, preview, request).map(|()| 0)
+            preload(disk, source, preview, request).map(|()| Outcome::default())
         })
     }
 
@@ -130,14 +140,15 @@ impl Install {
         self,
         folder: &Path,
         events: &mut dyn FnMut(Event),
-        work: impl Fn(&mut dyn Disk, &mut dyn Source, &Index, Request) -> Result<usize>,
+        work: impl Fn(&mut dyn Disk, &mut dyn Source, &Index, Request) -> Result<Outcome>,
     ) -> Result<Installed> {
         // The application may change its directory while this waits for a release.
         let folder = &std::path::absolute(folder).map_err(cant("find", folder.display()))?;
         let (expected_product, replace) = (self.expected_product.clone(), self.replace);
+        let checks_fully = self.checks_fully;
         let (expected, mut fleet) = (self.expected, self.fleet(events));
-        let (mut left, mut repeats) = (None, 0);
-        let (index, patches) = loop {
+        let (mut given_up, mut repeats) = (None, 0);
+        let (index, Outcome { patches, is_verified, left }) = loop {
             let (index, given) = fleet.fetch_index()?;
             if let Some(expected) = expected.filter(|expected| *expected != index.build) {
                 let (expected, offered) = (ObjectId(expected.0), ObjectId(index.build.0));
@@ -149,9 +160,10 @@ impl Install {
                 replace,
                 product: agree(index.product.clone().or(given), expected_product.clone())?,
                 vouches_for_folder: expected_product.is_some(),
+                checks_fully,
             };
             // Edges may disagree about a branch for a moment, and a crowd must not spin meanwhile.
-            repeats = if left == Some(index.build) { repeats + 1 } else { 0 };
+            repeats = if given_up == Some(index.build) { repeats + 1 } else { 0 };
             fleet.rest(repeats)?;
             // The next index may be hours in coming, and the folder is free until then.
             let folder = &mut Folder::lock(folder)?;
@@ -162,10 +174,11 @@ impl Install {
                 Err(error) if fleet.follows_branch && fleet::has_moved(&error) => fleet.stop(),
                 outcome => break (index, outcome?),
             }
-            (fleet.follows_branch, left) = (false, Some(index.build));
+            (fleet.follows_branch, given_up) = (false, Some(index.build));
         };
+        fleet.control.note_left(left);
         let download = fleet.control.progress().download;
-        Ok(Installed { build: index.build, size: index.size, patches, download })
+        Ok(Installed { build: index.build, size: index.size, patches, is_verified, download })
     }
 
     fn fleet(self, events: &mut dyn FnMut(Event)) -> Fleet<'_> {

@@ -50,6 +50,6 @@ impl Manifest {
     }
 
     pub fn id(&self) -> BuildId {
-        BuildId(blake3::hash(&self.encode()).into())
+        *self.id.get_or_init(|| BuildId(blake3::hash(&self.encode()).into()))
     }
 }

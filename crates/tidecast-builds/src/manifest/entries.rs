@@ -1,7 +1,9 @@
 //! A manifest in memory, and the views of its entries and pieces.
 
+use std::cmp::Ordering;
 use std::fmt;
 use std::ops::Range;
+use std::sync::OnceLock;
 
 use minicbor::{Decode, Encode};
 use tidecast_wire::ids::ObjectId;
@@ -34,6 +36,7 @@ pub struct Manifest {
     pub(super) text: String,
     rows: Vec<Row>,
     hashes: Vec<PieceHash>,
+    pub(super) id: OnceLock<BuildId>,
 }
 
 struct Row {
@@ -141,10 +144,27 @@ impl Manifest {
         self.entry(after - 1).piece(number)
     }
 
+    /// For each path that either has, in order, its entry here and its entry in `other`.
+    pub fn pair_with<'a>(
+        &'a self,
+        other: &'a Self,
+    ) -> impl Iterator<Item = (Option<Entry<'a>>, Option<Entry<'a>>)> {
+        let (mut own, mut others) = (self.entries().peekable(), other.entries().peekable());
+        std::iter::from_fn(move || {
+            let order = match (own.peek(), others.peek()) {
+                (None, None) => return None,
+                (Some(own), Some(other)) => own.path.cmp(other.path),
+                (Some(_), None) => Ordering::Less,
+                (None, Some(_)) => Ordering::Greater,
+            };
+            Some((own.next_if(|_| order.is_le()), others.next_if(|_| order.is_ge())))
+        })
+    }
+
     /// For each piece, whether `base` has the same bytes at the same place in the same file.
     pub fn unchanged_since(&self, base: &Self) -> Vec<bool> {
         let mut unchanged = vec![false; self.hashes.len()];
-        for (new, old) in self.files().filter_map(|file| Some((file, base.find(file.path)?))) {
+        for (new, old) in self.pair_with(base).filter_map(|(new, old)| new.zip(old)) {
             for (new, old) in new.piece_numbers().zip(old.piece_numbers()) {
                 unchanged[new] = self.hashes[new] == base.hashes[old];
             }

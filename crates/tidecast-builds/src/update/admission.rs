@@ -11,6 +11,7 @@ use std::sync::Arc;
 
 use tidecast_wire::ids::{Name, ObjectId};
 
+use super::quick::Stamps;
 use super::recognise::{first_clash, is_likelier, is_there, is_whole};
 use super::source::Stage;
 use super::statement::Statement;
@@ -38,6 +39,7 @@ impl Update<'_> {
     /// journal binds that.
     pub(super) fn admit(&mut self) -> Result<()> {
         self.site.enter(Stage::Checking, self.index.size);
+        self.go_quickly_if(self.journal.notes.is_binding && self.journal.notes.is_quick);
         if self.journal.notes.is_binding {
             return self.admit_under_journal();
         }
@@ -52,6 +54,7 @@ impl Update<'_> {
             if relation == Relation::Version {
                 self.identity.inherit(recorded.id, &recorded.identity);
                 self.start_from(manifest, false);
+                self.go_quickly_if(is_there);
                 return if is_there { Ok(()) } else { self.start_from_likeliest() };
             }
             return match is_there {
@@ -69,6 +72,15 @@ impl Update<'_> {
             return self.start_from_likeliest();
         }
         self.admit_unrecorded()
+    }
+
+    /// An update is quick if it starts from the recorded build, unless it has nothing else to do than to check.
+    fn go_quickly_if(&mut self, starts_from_record: bool) {
+        let recorded = self.recorded.as_ref().filter(|it| it.id != self.index.build);
+        let build = recorded.and_then(|it| it.manifest.clone());
+        let build = build.filter(|_| starts_from_record && !self.request.checks_fully);
+        self.site.stamps = build.map(|build| Stamps::new(build, &self.stamps));
+        self.journal.notes.is_quick = self.site.stamps.is_some();
     }
 
     /// A record or a label outlives a game whose files were deleted. But that game may still be there, changed or

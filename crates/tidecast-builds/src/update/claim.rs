@@ -1,9 +1,11 @@
-//! Decides whose a file is. Only its bytes can show that it is a build's.
+//! Decides whose a file is. Only its bytes can show that it is a build's, though a plan may go by its stamp.
+
+use std::sync::Arc;
 
 use super::journal::Journal;
 use super::pieces::{Difference, Fill, range_of};
 use super::room::DISK_BLOCK;
-use super::site::Site;
+use super::site::{Hashes, Site};
 use crate::disk::{Disk, FileStat, Stat};
 use crate::error::Result;
 use crate::manifest::{BuildId, Kind, Manifest, PieceHash};
@@ -45,7 +47,10 @@ pub fn claim(
         }
         _ => return Ok(Whose::Player),
     };
-    let hashes = site.hashes(now_at, file)?;
+    let hashes = match place == now_at {
+        true => expected_hashes(site, journal, place, file)?,
+        false => site.hashes(now_at, file)?,
+    };
     if versions.iter().any(|it| it.kind.is_file() && *it.hashes == *hashes) {
         return Ok(Whose::Build);
     } else if may_be_half_done(journal, &versions, file)
@@ -67,6 +72,29 @@ pub fn claim(
     let is_mixed = is_still_long && is_mostly_known(file, &hashes, &pieces)
         || site.is_short_of_room && 2 * pieces.len() < hashes.len();
     Ok(if is_mixed { mixed(build.id(), file, &hashes, pieces) } else { Whose::Player })
+}
+
+/// The hashes to plan by, for a file that is in the game. If it leaves, it is checked against them.
+pub fn expected_hashes(
+    site: &mut Site,
+    journal: &Journal,
+    place: &str,
+    found: FileStat,
+) -> Result<Hashes> {
+    presumed_hashes(site, journal, place, found).map_or_else(|| site.hashes(place, found), Ok)
+}
+
+/// The base's, if the file has not been read and its stamp says that it has those.
+pub fn presumed_hashes(
+    site: &Site,
+    journal: &Journal,
+    place: &str,
+    found: FileStat,
+) -> Option<Hashes> {
+    let stamps = site.stamps.as_ref().filter(|it| !it.have_lied)?;
+    let is_base_whole = !journal.notes.is_binding && Arc::ptr_eq(stamps.build(), &journal.base);
+    let (stamp, hashes) = site.recall(place, found).filter(|_| is_base_whole)?;
+    (!stamp.differs && site.seen_whole(place, found).is_none()).then(|| hashes.into())
 }
 
 fn mixed(build: BuildId, file: FileStat, hashes: &[PieceHash], pieces: Vec<usize>) -> Whose {

@@ -37,7 +37,7 @@ pub fn clear(
     make_folder(&mut site.disk, TAKEN)?;
 
     let outcome = (|| {
-        departures.iter().try_for_each(|departure| departure.copy_pieces(site))?;
+        departures.iter().try_for_each(|departure| departure.prepare(site))?;
         journal.notes.pending = [&taking[..], &keeping].concat();
         site.disk.change(UNCONFIRMED, Change::Resize(0))?;
         journal.write(&mut site.disk)?;
@@ -53,7 +53,7 @@ pub fn clear(
     })();
     if let Err(error) = outcome {
         undo(site, journal)?;
-        departures.iter().try_for_each(|departure| departure.remove_draft(&mut site.disk))?;
+        departures.iter().try_for_each(|departure| departure.undo_preparing(&mut site.disk))?;
         return Err(error);
     }
     *journal = cleared;

@@ -10,6 +10,7 @@ use super::room::bytes_of;
 use super::site::Site;
 use super::source::Stage;
 use super::survey::{Standing, Survey};
+use super::unread;
 use super::work::Work;
 use crate::disk::{Change, Disk, Stat};
 use crate::error::{Error, Result};
@@ -41,6 +42,9 @@ impl Commit<'_, '_> {
         };
         for file in wrong().filter(|entry| entry.kind.is_file()) {
             let path = finished(self.site, file);
+            if unread::read_back(self.site, (self.target, self.survey), (file, &path))? {
+                continue;
+            }
             let found = match self.site.disk.stat(&path)? {
                 Some(Stat::File(found)) => Some(self.site.fresh_hashes(&path, found)?),
                 _ => None,
@@ -121,6 +125,7 @@ impl Commit<'_, '_> {
 pub fn set_modes(site: &mut Site, target: &Manifest, survey: &Survey) -> Result<()> {
     // Backwards, since a folder's own mode may keep its owner out.
     target.entries().rev().try_for_each(|entry| match (entry.kind, survey.standing[entry.number]) {
+        (_, Standing::Settled) => Ok(()),
         (Kind::Folder { mode }, _) | (Kind::File { mode, .. }, Standing::WrongMode) => {
             set_mode(site, entry.path, mode)
         }

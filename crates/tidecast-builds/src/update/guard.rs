@@ -1,5 +1,6 @@
 //! The disk as an update may use it. No byte can be written, freed or deleted outside the work folder.
 
+use super::quick::Glance;
 use super::spelling::Spelling;
 use crate::disk::{Change, Disk, GoOn, Proven, Room, Spare, Stat, Traces, User};
 use crate::error::Result;
@@ -15,10 +16,14 @@ impl<'a> Guard<'a> {
         Self { disk, spelling: Spelling::default() }
     }
 
-    /// Finds out afresh how the disk spells the paths of these builds.
-    pub fn learn<'b>(&mut self, mut builds: impl Iterator<Item = &'b Manifest>) -> Result<()> {
+    /// Finds out afresh how the disk spells those paths of these builds that are in active folders.
+    pub fn learn<'b>(
+        &mut self,
+        glance: &Glance,
+        mut builds: impl Iterator<Item = &'b Manifest>,
+    ) -> Result<()> {
         self.spelling = Spelling::default();
-        builds.try_for_each(|build| self.spelling.learn(self.disk, build))
+        builds.try_for_each(|build| self.spelling.learn(self.disk, glance, build))
     }
 
     /// Renames a file out of the work folder, which any disk can do even if the file can't be read.

@@ -50,6 +50,9 @@ pub struct Notes {
     /// The target's.
     #[n(6)]
     pub identity: Option<Identity>,
+    /// Whether the update is a quick one. Every file that it has changed is then in one of the journal's builds.
+    #[cbor(n(7), default)]
+    pub is_quick: bool,
 }
 
 /// A change that can be undone.

@@ -2,11 +2,11 @@
 //!
 //! The [guard](super::guard) lets an update harm only what is in the work folder, and a file of the game gets
 //! there only as a [`Departure`]. Until every departure is [confirmed](Departure::confirm), all can be undone.
-//! So the rule reads the files that leave, and no others.
+//! So the rule reads the files that leave, and no others. Of one that comes back, it may leave some [unread](super::unread).
 
 use std::collections::{HashMap, HashSet};
 
-use super::claim::{KEPT_WHOLE_UP_TO, Whose, claim};
+use super::claim::{KEPT_WHOLE_UP_TO, Whose, claim, expected_hashes, presumed_hashes};
 use super::guard::is_in_work;
 use super::journal::{Action, Journal};
 use super::pieces::{Difference, PiecesFile, Table};
@@ -14,14 +14,16 @@ use super::site::{Hashes, Site, UNREADABLE};
 use super::source::{Replaced, Stage};
 use super::survey::{Leaver, Survey};
 use super::work::{TAKEN, slot};
-use crate::disk::{Change, Disk, Spare, Stat, Uncopyable, aside, is_folder, remove_all};
+use crate::disk::{Change, Disk, FileStat, Spare, Stat, Uncopyable, aside, is_folder, remove_all};
 use crate::error::{Error, Result};
 use crate::manifest::{Manifest, PIECE, PieceHash, folded, join, name_of, parent};
 
 /// An empty file that exists while departures are on their way. Unlike the journal, it has no bytes to rot.
 pub const UNCONFIRMED: &str = ".tidecast/taken/unconfirmed";
+/// How an [`unread_mark`] ends.
+pub const UNREAD: &str = ".unread";
 /// Stands for the name of a file that only a damaged journal knew.
-const NAMELESS: &str = "rescued";
+pub const NAMELESS: &str = "rescued";
 
 /// Something that leaves its place, as it was when that was decided.
 pub struct Departure {
@@ -32,6 +34,8 @@ pub struct Departure {
     pub found: Stat,
     /// What it must have once it is in the work folder.
     hashes: Hashes,
+    /// The numbers of the only pieces that must, if all others stay in it unread.
+    replaced_pieces: Option<Vec<usize>>,
     kept: Kept,
     /// Where that goes if the disk can't move it to its refuge.
     spare: Option<Spare>,
@@ -68,7 +72,7 @@ pub fn plan_departures(
         let mut hashes = match found {
             Stat::Folder(_) => return Err(changed()),
             _ if Leaver::new(whose.clone(), &found) != *leaver => return Err(changed()),
-            Stat::File(file) => site.hashes(place, file)?,
+            Stat::File(file) => expected_hashes(site, journal, place, file)?,
             _ => Hashes::default(),
         };
         let kept = match whose {
@@ -94,34 +98,58 @@ pub fn plan_departures(
             Refuge::Free(name) => Some(Spare::beside(&join(parent(name), name_of(place)))),
             Refuge::Copy(_) => None,
         });
-        Ok(Departure { from: place.clone(), slot, to, found, hashes, kept, spare })
+        let replaced_pieces = match found {
+            Stat::File(file)
+                if slot == self::slot(place)
+                    && presumed_hashes(site, journal, place, file).is_some() =>
+            {
+                replaced_pieces(site, (&journal.target, survey), (place, file))
+            }
+            _ => None,
+        };
+        Ok(Departure { from: place.clone(), slot, to, found, hashes, replaced_pieces, kept, spare })
     };
     survey.leaving.iter().map(plan).collect()
 }
 
+/// The numbers of the pieces that the update replaces in the file at `place`, if all its others stay where they are.
+fn replaced_pieces(
+    site: &Site,
+    (target, survey): (&Manifest, &Survey),
+    (place, found): (&str, FileStat),
+) -> Option<Vec<usize>> {
+    let new = site.disk.spelling.entry_at(target, place)?;
+    let is_long = found.size.min(new.kind.size()) > KEPT_WHOLE_UP_TO;
+    let is_mended = is_long && !found.is_shared && survey.is_worth_mending(new);
+    let is_kept = &survey.is_kept[new.piece_numbers()];
+    let pieces = 0..found.size.div_ceil(PIECE) as usize;
+    is_mended.then(|| Vec::from_iter(pieces.filter(|at| is_kept.get(*at) != Some(&true))))
+}
+
+/// An empty file that exists while the file in this slot has unread pieces.
+pub fn unread_mark(slot: &str) -> String {
+    format!("{slot}{UNREAD}")
+}
+
 impl Departure {
-    /// Writes its pieces file in the work folder, if it needs one. The game is still whole meanwhile.
-    pub fn copy_pieces(&self, site: &mut Site) -> Result<()> {
+    /// Writes its mark or its pieces file in the work folder, if it needs one. The game is still whole meanwhile.
+    pub fn prepare(&self, site: &mut Site) -> Result<()> {
+        if self.replaced_pieces.is_some() {
+            return site.disk.change(&unread_mark(&self.slot), Change::Resize(0));
+        }
         let (Kept::Pieces(Refuge::Free(_), difference), Stat::File(file)) =
             (&self.kept, &self.found)
         else {
             return Ok(());
         };
-        self.remove_draft(&mut site.disk)?;
-        site.enter(Stage::Applying, difference.pieces.len() as u64 * PIECE);
-        let name = site.names.get(&difference.build);
-        let build = name.map_or_else(|| difference.build.to_string(), |it| it.as_str().into());
-        let table = Table::new(&self.from, build, difference.length, &self.hashes);
-        table.write(site, &difference.pieces, &self.draft())?;
-        // Others may read no more of it than of the file.
-        let _some_disks_have_no_modes =
-            site.disk.change(&self.draft(), Change::SetMode(file.mode & 0o044 | 0o600));
-        Ok(())
+        let draft = &self.draft();
+        write_pieces(site, (&self.from, &self.from, file.mode), (&self.hashes, difference), draft)
     }
 
-    /// Deletes the pieces file that has not left the work folder. The file itself must be in the game.
-    pub fn remove_draft(&self, disk: &mut dyn Disk) -> Result<()> {
+    /// Deletes what that has left in the work folder. The file itself must be in the game.
+    pub fn undo_preparing(&self, disk: &mut dyn Disk) -> Result<()> {
         match self.kept {
+            _ if self.replaced_pieces.is_some() => remove_all(disk, &unread_mark(&self.slot)),
             Kept::Pieces(..) => remove_all(disk, &self.draft()),
             Kept::Nothing | Kept::Whole(_) => Ok(()),
         }
@@ -155,8 +183,17 @@ impl Departure {
                 // A move changes the stamp on every disk that keeps a change time. Elsewhere a tool can hide
                 // its writes, and anywhere a time is too coarse to stake a save on.
                 let is_stamp_enough = then.stamp != now.stamp && now.size > KEPT_WHOLE_UP_TO;
-                let read = if is_stamp_enough { Site::hashes } else { Site::fresh_hashes };
-                read(site, &self.to, now)? == self.hashes
+                if !is_stamp_enough {
+                    site.forget(&self.to);
+                }
+                match &self.replaced_pieces {
+                    None => site.hashes(&self.to, now)? == self.hashes,
+                    Some(pieces) => {
+                        let expected = pieces.iter().map(|at| self.hashes[*at]);
+                        (then.size, then.written) == (now.size, now.written)
+                            && site.hashes_at(&self.to, now, pieces)?.into_iter().eq(expected)
+                    }
+                }
             }
             (then, now) => Some(then) == now.as_ref(),
         };
@@ -166,7 +203,12 @@ impl Departure {
             }
             Kept::Nothing | Kept::Whole(_) => true,
         };
-        if is_same && is_kept { Ok(()) } else { Err(Error::Changed(self.from.clone())) }
+        if is_same && is_kept {
+            return Ok(());
+        }
+        // One more round must do, however many other stamps are wrong.
+        site.stamps.iter_mut().for_each(|stamps| stamps.have_lied = true);
+        Err(Error::Changed(self.from.clone()))
     }
 
     /// What the application is told, unless the file was a build's.
@@ -180,7 +222,7 @@ impl Departure {
     }
 
     fn draft(&self) -> String {
-        format!("{}.pieces", self.slot)
+        draft_of(&self.slot)
     }
 }
 
@@ -227,6 +269,7 @@ pub fn rescue_taken(site: &mut Site, journal: &Journal) -> Result<()> {
     for taken in site.disk.list(TAKEN)?.iter().map(|name| join(TAKEN, name)) {
         let place = places.get(&taken).copied().unwrap_or(NAMELESS);
         if taken != UNCONFIRMED
+            && !taken.ends_with(UNREAD)
             && let Some(found) = site.disk.stat(&taken)?
             && claim(site, journal, (place, &taken), &found)? != Whose::Build
         {
@@ -234,6 +277,54 @@ pub fn rescue_taken(site: &mut Site, journal: &Journal) -> Result<()> {
         }
     }
     Ok(())
+}
+
+/// Keeps the pieces in which a file that has left its place differs, and tells the application.
+pub fn keep_pieces(
+    site: &mut Site,
+    journal: &Journal,
+    (place, slot): (&str, &str),
+    (hashes, difference): (&[PieceHash], &Difference),
+) -> Result<()> {
+    let beside = if is_folder(&mut site.disk, parent(place))? { place } else { name_of(place) };
+    let is_copy = |site: &mut Site, path: &str| has_pieces(site, path, (place, hashes), difference);
+    let mut names = Names { journal, promised: HashSet::new() };
+    let pieces = match names.refuge(site, (beside, ".pieces"), is_copy)? {
+        Refuge::Copy(path) => path,
+        Refuge::Free(name) => {
+            let (draft, spare) = (&draft_of(slot), &Spare::beside(beside));
+            write_pieces(site, (place, slot, 0), (hashes, difference), draft)?;
+            site.disk.sync()?;
+            set_aside(site, draft, (&name, spare))?.into()
+        }
+    };
+    if !is_copy(site, &pieces)? {
+        return Err(Error::Changed(place.into()));
+    }
+    site.source.tell(Replaced { path: place.into(), kept_as: None, pieces: Some(pieces) });
+    Ok(())
+}
+
+/// Writes a pieces file at `draft`, for the file that belongs in `place`, is at `now_at` and has this mode.
+fn write_pieces(
+    site: &mut Site,
+    (place, now_at, mode): (&str, &str, u16),
+    (hashes, difference): (&[PieceHash], &Difference),
+    draft: &str,
+) -> Result<()> {
+    remove_all(&mut site.disk, draft)?;
+    site.enter(Stage::Applying, difference.pieces.len() as u64 * PIECE);
+    let name = site.names.get(&difference.build);
+    let build = name.map_or_else(|| difference.build.to_string(), |it| it.as_str().into());
+    let table = Table::new(place, build, difference.length, hashes);
+    table.write(site, (now_at, &difference.pieces), draft)?;
+    // Others may read no more of it than of the file.
+    let _some_disks_have_no_modes = site.disk.change(draft, Change::SetMode(mode & 0o044 | 0o600));
+    Ok(())
+}
+
+fn draft_of(slot: &str) -> String {
+    format!("{slot}.pieces")
 }
 
 /// Whether the disk has a sound pieces file at `path`, for the file that had this place and these hashes.

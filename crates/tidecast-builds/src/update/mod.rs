@@ -13,6 +13,7 @@ mod obstacles;
 mod pieces;
 mod plan;
 mod put_back;
+mod quick;
 mod reclaim;
 mod recognise;
 mod record;
@@ -26,6 +27,7 @@ mod statement;
 mod supply;
 mod survey;
 mod transaction;
+mod unread;
 mod work;
 
 use std::collections::HashMap;
@@ -35,6 +37,7 @@ use identity::Identity;
 use journal::{Journal, Notes};
 pub use pieces::Table as PiecesTable;
 pub use put_back::{Onto, put_back, put_back_on};
+use quick::{Sight, Stamps};
 use recognise::share_present;
 pub use record::{Record, Stamp};
 use room::check_download_fits;
@@ -50,7 +53,7 @@ use transaction::Transaction;
 pub(crate) use work::JOURNAL;
 use work::{TAKEN, Work};
 
-use crate::disk::{Disk, remove_all};
+use crate::disk::{Disk, Stat, remove_all};
 use crate::error::{Error, Result};
 use crate::index::{Index, Part, Patch, cheapest_route};
 use crate::manifest::{BuildId, Manifest, WORK};
@@ -71,15 +74,28 @@ pub struct Request {
     pub product: Option<Product>,
     /// Whether the application has stated the product, which then counts for a folder that names no build.
     pub vouches_for_folder: bool,
+    /// Whether to read and repair every file, even if the update does not change it.
+    pub checks_fully: bool,
 }
 
-/// Makes the folder the build of `index`, and returns how many patches that took.
+/// What an update has done.
+#[derive(Debug, Default)]
+pub struct Outcome {
+    /// How many patches it took.
+    pub patches: usize,
+    /// Whether it has read every byte of the build from the disk.
+    pub is_verified: bool,
+    /// The changed files that it had no need to touch.
+    pub left: Vec<String>,
+}
+
+/// Makes the folder the build of `index`.
 pub fn update(
     disk: &mut dyn Disk,
     source: &mut dyn Source,
     index: &Index,
     request: Request,
-) -> Result<usize> {
+) -> Result<Outcome> {
     let mut update = Update::new(Site::new(disk, source), index, request)?;
     update.site.names = update.names_of_builds();
     let outcome = update.run();
@@ -112,6 +128,8 @@ struct Update<'a> {
     journal: Journal,
     /// What the folder's record says.
     recorded: Option<Statement>,
+    /// The stamps in it.
+    stamps: Vec<Option<Stamp>>,
     /// What the folder's label says, unless it has a record inside. A label outlives the files, so it only names a build to look for.
     labelled: Option<Statement>,
     /// What the wanted build is to be recorded as.
@@ -122,7 +140,7 @@ struct Update<'a> {
 
 impl<'a> Update<'a> {
     fn new(mut site: Site<'a>, index: &'a Index, request: Request) -> Result<Self> {
-        let Found { recorded, labelled, patches } = Found::in_folder(&mut site.disk)?;
+        let Found { recorded, labelled, patches, stamps } = Found::in_folder(&mut site.disk)?;
         let base = recorded.as_ref().and_then(|it| it.manifest.clone()).unwrap_or_default();
         let journal = Journal::read(&mut site.disk, &base)?;
         let mut journal =
@@ -147,6 +165,7 @@ impl<'a> Update<'a> {
             work,
             journal,
             recorded,
+            stamps,
             labelled,
             identity,
             arriving,
@@ -167,12 +186,14 @@ impl<'a> Update<'a> {
         held.chain(listed.map(|(id, part)| (id, part.owner.clone()))).collect()
     }
 
-    fn run(&mut self) -> Result<usize> {
+    fn run(&mut self) -> Result<Outcome> {
         let overtaken = self.overtaken_preloads();
         let applied = if self.resume()? { 0 } else { self.by_any_route(Self::travel)? };
+        let mut left = Vec::new();
         for repairs in 0.. {
             self.record()?;
             let survey = Survey::take(&mut self.site, &self.journal, Stage::Finishing)?;
+            left = survey.left(&self.journal.target);
             match survey.first_fault(&self.journal.target) {
                 None => break,
                 Some(path) if repairs >= MAX_REPAIRS => return Err(Error::Changed(path)),
@@ -182,7 +203,8 @@ impl<'a> Update<'a> {
         for preload in overtaken {
             let _it_only_takes_room = preload.remove(&mut self.site.disk);
         }
-        self.site.disk.sync().map(|()| applied)
+        self.site.disk.sync()?;
+        Ok(Outcome { patches: applied, is_verified: self.site.stamps.is_none(), left })
     }
 
     /// Those of earlier builds that are out or withdrawn, and that the branch is not still to move to. Only the
@@ -376,6 +398,7 @@ impl<'a> Update<'a> {
 
     fn aim_at(&mut self, target: Arc<Manifest>) {
         (self.journal.target, self.journal.notes.identity) = (target, Some(self.identity.clone()));
+        self.journal.notes.is_quick = self.site.stamps.is_some();
     }
 
     /// To find out after the downloads that they can't be applied would waste them.
@@ -414,9 +437,17 @@ impl<'a> Update<'a> {
         self.arrive(Notes::default())?;
         let build = &self.journal.target;
         self.identity.kin.retain(|kin| *kin != self.index.build);
+        // The player may have played while the update arrived.
+        self.site.stamps.iter_mut().for_each(Stamps::forget_glance);
+        let glance = self.site.glance(&self.journal)?;
         let stamps = Vec::from_iter(build.files().map(|file| {
-            let found = self.site.proven(file.path, &build.hashes()[file.piece_numbers()])?;
-            Some(Stamp { size: found.size, marks: found.marks })
+            if let Sight::Settled(stamp) = glance.sight(file) {
+                return stamp;
+            }
+            let Ok(Some(Stat::File(found))) = self.site.disk.stat(file.path) else { return None };
+            let differs =
+                self.site.differs(file.path, found, &build.hashes()[file.piece_numbers()])?;
+            Some(Stamp { size: found.size, marks: found.marks, differs })
         }));
         let (disk, extra) = (&mut self.site.disk, Record::extra(&self.identity, &stamps));
         let new = Record::encode(build, (&self.journal.patches, Some(&self.index.full)), &extra);

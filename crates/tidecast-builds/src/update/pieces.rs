@@ -105,11 +105,16 @@ impl Table {
         self.hashes.as_chunks().0
     }
 
-    /// Copies these pieces of the file to a new pieces file at `to`.
-    pub fn write(mut self, site: &mut Site, pieces: &[usize], to: &str) -> Result<()> {
+    /// Copies these pieces of the file, which is at `from`, to a new pieces file at `to`.
+    pub fn write(
+        mut self,
+        site: &mut Site,
+        (from, pieces): (&str, &[usize]),
+        to: &str,
+    ) -> Result<()> {
         let (zeros, mut end) = (Fill::new(0, self.length), MAGIC.len() as u64);
         // The cache may have other bytes than those that were hashed.
-        let mut read = site.disk.prove(&self.path)?.ok_or(Error::Changed(self.path.clone()))?;
+        let mut read = site.disk.prove(from)?.ok_or(Error::Changed(self.path.clone()))?;
         site.disk.change(to, Change::Write(0, MAGIC))?;
         for &piece in pieces {
             let (range, hash) = (range_of(piece, self.length), self.hashes()[piece]);

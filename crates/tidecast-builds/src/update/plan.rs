@@ -137,12 +137,8 @@ pub fn forecast(
     route: &Route,
     (batches, mut made): (&[Batch], Staged),
 ) -> Result<Staged> {
-    let (mut is_sound, buffers) = (Vec::new(), &mut Buffers::default());
-    for file in route.base.files().filter(|_| !batches.is_empty()) {
-        let found = site.hashes_if_file(&survey.old(site, file.path))?;
-        let known = &route.base.hashes()[file.piece_numbers()];
-        is_sound.extend(known.iter().zip(0..).map(|(hash, at)| found.get(at) == Some(hash)));
-    }
+    let (is_sound, buffers) =
+        (check_sources((site, survey), route, batches)?, &mut Buffers::default());
     for Batch { leg, build, title, needs } in batches {
         let mut given = HashSet::new();
         for frame in needs.frames(&title.table) {
@@ -166,4 +162,33 @@ pub fn forecast(
             .for_each(|it| made[*leg][it] = true);
     }
     Ok(made)
+}
+
+/// For each piece of the base, whether these batches read it and it has the right bytes.
+fn check_sources(
+    (site, survey): (&mut Site, &Survey),
+    route: &Route,
+    batches: &[Batch],
+) -> Result<Vec<bool>> {
+    let mut is_sound = vec![false; route.base.hashes().len()];
+    let mut is_read = is_sound.clone();
+    for Batch { leg, title, needs, .. } in batches {
+        for frame in needs.frames(&title.table) {
+            let spans = frame.recipe.sources().flat_map(|it| route.trace(*leg, it.range()));
+            spans.filter(|span| span.leg.is_none()).for_each(|span| is_read[span.piece()] = true);
+        }
+    }
+    for file in route.base.files().filter(|file| is_read[file.piece_numbers()].contains(&true)) {
+        let (path, first) = (survey.old(site, file.path), file.piece_numbers().start);
+        let Some(Stat::File(found)) = site.disk.stat(&path)? else { continue };
+        let read = file.pieces().filter(|it| is_read[it.number] && it.offset < found.size);
+        let read = Vec::from_iter(read.map(|piece| piece.number - first));
+        for (at, hash) in read.iter().zip(site.hashes_at(&path, found, &read)?) {
+            is_sound[first + at] = hash == route.base.hashes()[first + at];
+            if !is_sound[first + at] {
+                site.stamps.iter_mut().for_each(|stamps| stamps.discard(file.path));
+            }
+        }
+    }
+    Ok(is_sound)
 }

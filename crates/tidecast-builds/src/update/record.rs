@@ -7,14 +7,14 @@ use zstd::zstd_safe::{MAGIC_SKIPPABLE_START, find_frame_compressed_size};
 
 use super::identity::Identity;
 use crate::compression::{compress, inflate_within};
-use crate::disk::{Marks, RECORD_MAGIC as MAGIC};
+use crate::disk::{FileStat, Marks, RECORD_MAGIC as MAGIC};
 use crate::index::{Part, Patch};
 use crate::manifest::{MAX_MANIFEST_BYTES, Manifest};
 
 /// A skippable frame starts with its kind and its length.
 const SKIPPABLE_HEADER: usize = 8;
 
-/// A file as it was when its bytes were last proven. Stamps can lie, so nothing may trust one in place of a hash.
+/// A file as it was when its bytes were last read. Stamps can lie, so one may only excuse a file that stays.
 #[derive(Clone, Copy, Debug, PartialEq, Encode, Decode)]
 pub struct Stamp {
     /// Its length.
@@ -23,6 +23,15 @@ pub struct Stamp {
     /// Its identity and its times.
     #[n(1)]
     pub marks: Marks,
+    /// Whether those bytes were not the build's, and a quick update left them.
+    #[cbor(n(2), default)]
+    pub differs: bool,
+}
+
+impl Stamp {
+    pub(super) fn fits(self, found: FileStat) -> bool {
+        (self.size, self.marks) == (found.size, found.marks)
+    }
 }
 
 /// A record or a journal.
@@ -68,7 +77,7 @@ impl Record {
         self.identity().product
     }
 
-    /// For each of the manifest's files, its stamp if it was proven. A record from before 0.7 has none.
+    /// For each of the manifest's files, its stamp if it was read. A record from before 0.7 has none.
     pub fn stamps(&self) -> Vec<Option<Stamp>> {
         let mut decoder = minicbor::Decoder::new(&self.extra);
         decoder.skip().and_then(|()| decoder.decode()).unwrap_or_default()

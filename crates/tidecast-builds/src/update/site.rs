@@ -1,11 +1,14 @@
 //! What every part of an update works with: the folder, the fleet, and the hashes of the files read so far.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::rc::Rc;
 
 use tidecast_wire::ids::Name;
 
 use super::guard::Guard;
+use super::journal::Journal;
+use super::quick::{Glance, Stamps};
+use super::record::Stamp;
 use super::source::{Source, Stage};
 use crate::disk::{Change, Disk, FileStat, Proven, Stat};
 use crate::error::Result;
@@ -24,18 +27,40 @@ pub struct Site<'a> {
     pub names: HashMap<BuildId, Name>,
     /// Whether the update does not fit beside the long files that it would rather keep whole.
     pub is_short_of_room: bool,
+    /// The record's, if the update is a quick one.
+    pub stamps: Option<Stamps>,
     /// By the hash of its place, the stamp that a file had before it was read, and its hashes.
     seen: HashMap<PieceHash, (u64, Hashes)>,
+    /// The same for files of which only some pieces were read.
+    partly_seen: HashMap<PieceHash, (u64, PartlySeen)>,
     buffer: Vec<u8>,
     /// The stage, with the bytes of it that are done and all its bytes.
     progress: (Stage, u64, u64),
 }
 
+#[derive(Default)]
+struct PartlySeen {
+    /// By their numbers in the file.
+    pieces: BTreeMap<usize, PieceHash>,
+    /// The file that it was [mended](super::unread) to be.
+    mended: Option<Hashes>,
+}
+
 impl<'a> Site<'a> {
     pub fn new(disk: &'a mut dyn Disk, source: &'a mut dyn Source) -> Self {
         let (buffer, progress) = (vec![0; PIECE as usize], (Stage::Checking, 0, 0));
-        let (disk, (names, seen)) = (Guard::new(disk), Default::default());
-        Self { disk, source, names, is_short_of_room: false, seen, buffer, progress }
+        let (disk, (names, seen, partly_seen)) = (Guard::new(disk), Default::default());
+        Self {
+            disk,
+            source,
+            names,
+            is_short_of_room: false,
+            stamps: None,
+            seen,
+            partly_seen,
+            buffer,
+            progress,
+        }
     }
 
     pub fn enter(&mut self, stage: Stage, total: u64) {
@@ -51,10 +76,83 @@ impl<'a> Site<'a> {
 
     /// The hashes of what the disk has for a file. It is read again only if it has changed.
     pub fn hashes(&mut self, path: &str, found: FileStat) -> Result<Hashes> {
-        match self.seen.get(&self.key(path)).filter(|(stamp, _)| *stamp == found.stamp).cloned() {
-            Some((_, hashes)) => self.advance(found.size).map(|()| hashes),
-            None => self.fresh_hashes(path, found),
+        if let Some(hashes) = self.seen_whole(path, found) {
+            return self.advance(found.size).map(|()| hashes);
         }
+        let all = Vec::from_iter(0..found.size.div_ceil(PIECE) as usize);
+        let hashes = Hashes::from(self.hashes_at(path, found, &all)?);
+        self.partly_seen.remove(&self.key(path));
+        self.seen.insert(self.key(path), (found.stamp, hashes.clone()));
+        Ok(hashes)
+    }
+
+    /// The same for some of its pieces, which it must have.
+    pub fn hashes_at(
+        &mut self,
+        path: &str,
+        found: FileStat,
+        pieces: &[usize],
+    ) -> Result<Vec<PieceHash>> {
+        if let Some(hashes) = self.seen_whole(path, found) {
+            return Ok(pieces.iter().map(|at| hashes[*at]).collect());
+        }
+        let known = self.partly_seen.remove(&self.key(path)).filter(|it| it.0 == found.stamp);
+        let mut known = known.map(|it| it.1).unwrap_or_default();
+        let lacking = Vec::from_iter(pieces.iter().filter(|at| !known.pieces.contains_key(at)));
+        // Even an empty file is synced before it counts as proven.
+        let mut file =
+            if lacking.is_empty() && found.size > 0 { None } else { self.disk.prove(path)? };
+        for at in lacking {
+            let offset = *at as u64 * PIECE;
+            let hash = self.hash_at(&mut file, offset, PIECE.min(found.size - offset) as usize)?;
+            known.pieces.insert(*at, hash);
+        }
+        let hashes = pieces.iter().map(|at| known.pieces[at]).collect();
+        self.partly_seen.insert(self.key(path), (found.stamp, known));
+        Ok(hashes)
+    }
+
+    /// What a quick update need not look at again on its way to the journal's target.
+    pub fn glance(&mut self, journal: &Journal) -> Result<Rc<Glance>> {
+        let Some(stamps) = &mut self.stamps else { return Ok(Rc::default()) };
+        let (source, (stage, done, total)) = (&mut *self.source, self.progress);
+        stamps.glance(&mut self.disk, journal, &mut || source.report(stage, done, total))
+    }
+
+    /// Has a file read afresh, whatever its stamp.
+    pub fn forget(&mut self, path: &str) {
+        self.seen.remove(&self.key(path));
+        self.partly_seen.remove(&self.key(path));
+    }
+
+    /// Notes that every piece which was written to this file has been read back.
+    pub fn note_mended(&mut self, path: &str, found: FileStat, hashes: &[PieceHash]) {
+        let known = PartlySeen { pieces: BTreeMap::new(), mended: Some(hashes.into()) };
+        self.partly_seen.insert(self.key(path), (found.stamp, known));
+    }
+
+    /// A file's hashes, if this run has read all of it and it has not changed since.
+    pub fn seen_whole(&self, path: &str, found: FileStat) -> Option<Hashes> {
+        Some(self.seen.get(&self.key(path)).filter(|it| it.0 == found.stamp)?.1.clone())
+    }
+
+    /// Whether a file differs from one with these hashes, if that is known well enough for it to stay.
+    pub fn differs(&self, path: &str, found: FileStat, wanted: &[PieceHash]) -> Option<bool> {
+        if let Some(hashes) = self.seen_whole(path, found) {
+            return Some(*hashes != *wanted);
+        }
+        let partly = self.partly_seen.get(&self.key(path)).filter(|it| it.0 == found.stamp);
+        if partly.is_some_and(|it| it.1.mended.as_deref() == Some(wanted)) {
+            return Some(false);
+        }
+        let (stamp, recorded) = self.recall(path, found)?;
+        (recorded == wanted).then_some(stamp.differs)
+    }
+
+    /// In a quick update, a file's stamp and its build's hashes, if the record has it as it is.
+    pub fn recall(&self, path: &str, found: FileStat) -> Option<(Stamp, &[PieceHash])> {
+        let (stamps, spelling) = (self.stamps.as_ref()?, &self.disk.spelling);
+        stamps.recall(spelling.entry_at(stamps.build(), &spelling.of(path))?, found)
     }
 
     pub fn fresh_hashes(&mut self, path: &str, found: FileStat) -> Result<Hashes> {
@@ -65,13 +163,6 @@ impl<'a> Site<'a> {
         let hashes = hashes.collect::<Result<Hashes>>()?;
         self.seen.insert(self.key(path), (found.stamp, hashes.clone()));
         Ok(hashes)
-    }
-
-    /// The file at `path`, if it has been read to have these hashes and has not changed since.
-    pub fn proven(&mut self, path: &str, wanted: &[PieceHash]) -> Option<FileStat> {
-        let Ok(Some(Stat::File(found))) = self.disk.stat(path) else { return None };
-        let (stamp, hashes) = self.seen.get(&self.key(path))?;
-        (*stamp == found.stamp && **hashes == *wanted).then_some(found)
     }
 
     pub fn hash_at(&mut self, file: &mut Option<Proven>, at: u64, len: usize) -> Result<PieceHash> {
@@ -100,11 +191,17 @@ impl<'a> Site<'a> {
             _ => self.disk.change(path, change),
         };
         end.map_or(outcome, Err)?;
-        if let Some((stamp, hashes)) = self.seen.remove(&self.key(path))
+        let key = self.key(path);
+        let (whole, partly) = (self.seen.remove(&key), self.partly_seen.remove(&key));
+        if (whole.is_some() || partly.is_some())
             && let (Some(Stat::File(old)), Some(Stat::File(new))) = (before, self.disk.stat(to)?)
-            && (old.stamp, old.written) == (stamp, new.written)
+            && old.written == new.written
         {
-            self.seen.insert(self.key(to), (new.stamp, hashes));
+            let key = self.key(to);
+            self.seen
+                .extend(whole.filter(|it| it.0 == old.stamp).map(|it| (key, (new.stamp, it.1))));
+            self.partly_seen
+                .extend(partly.filter(|it| it.0 == old.stamp).map(|it| (key, (new.stamp, it.1))));
         }
         Ok(())
     }

@@ -7,6 +7,7 @@
 use std::borrow::Cow;
 use std::collections::HashMap;
 
+use super::quick::Glance;
 use crate::disk::{Disk, Stat, Walk};
 use crate::error::Result;
 use crate::manifest::{Entry, Manifest, folded, join, name_of, parent};
@@ -19,10 +20,10 @@ pub struct Spelling {
 }
 
 impl Spelling {
-    pub fn learn(&mut self, disk: &mut dyn Disk, build: &Manifest) -> Result<()> {
+    pub fn learn(&mut self, disk: &mut dyn Disk, glance: &Glance, build: &Manifest) -> Result<()> {
         let (mut is_listed, mut strays) = (vec![false; build.entries().len()], HashMap::new());
         let mut walk = Walk::default();
-        for entry in [None].into_iter().chain(build.entries().map(Some)) {
+        for entry in [None].into_iter().chain(glance.entries(build).map(Some)) {
             if let Some(entry) = entry {
                 let may_differ = !strays.is_empty() && !is_listed[entry.number];
                 let alike: Option<&String> =
@@ -36,6 +37,7 @@ impl Spelling {
                     self.on_disk.insert(entry.path.into(), spelled.into_owned());
                 }
                 if !entry.kind.is_folder()
+                    || !glance.is_active(entry.path)
                     || !matches!(walk.stat(disk, entry)?, Some(Stat::Folder(_)))
                 {
                     continue;

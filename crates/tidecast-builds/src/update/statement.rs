@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use super::identity::Identity;
 use super::journal::Journal;
-use super::record::Record;
+use super::record::{Record, Stamp};
 use crate::disk::{Disk, Traces};
 use crate::error::Result;
 use crate::index::{Part, Patch};
@@ -28,6 +28,8 @@ pub struct Found {
     pub labelled: Option<Statement>,
     /// The record's.
     pub patches: Vec<Patch>,
+    /// The record's, for each of its files.
+    pub stamps: Vec<Option<Stamp>>,
 }
 
 impl Statement {
@@ -77,10 +79,11 @@ impl Found {
         let inside = Record::decode(&disk.record()?);
         let Traces { record, label } =
             if inside.is_some() { Traces::default() } else { disk.traces()? };
+        let stamps = inside.as_ref().map(Record::stamps).unwrap_or_default();
         let inside = inside.map(|record| Statement::of_record(record, false));
         let beside = || Record::decode(&record).map(|record| Statement::of_record(record, true));
         let (recorded, patches) = inside.or_else(beside).unzip();
         let labelled = Statement::of_label(&label);
-        Ok(Self { recorded, labelled, patches: patches.unwrap_or_default() })
+        Ok(Self { recorded, labelled, patches: patches.unwrap_or_default(), stamps })
     }
 }

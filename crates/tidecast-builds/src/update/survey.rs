@@ -2,15 +2,16 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
-use super::claim::{Whose, claim};
+use super::claim::{Whose, claim, expected_hashes};
 use super::journal::Journal;
+use super::quick::{Glance, Sight};
 use super::room::bytes_of;
-use super::site::{Site, UNREADABLE};
+use super::site::{Hashes, Site, UNREADABLE};
 use super::source::Stage;
 use super::work::{TAKEN, slot};
-use crate::disk::{Change, Disk, Stat, Walk};
+use crate::disk::{Change, Disk, FileStat, Stat, Walk};
 use crate::error::{Error, Result};
-use crate::manifest::{Entry, Kind, Manifest, OWNER_MAY_ENTER, PIECE, join};
+use crate::manifest::{Entry, Kind, Manifest, OWNER_MAY_ENTER, PIECE, PieceHash, join};
 
 /// Its paths are [places](super::spelling::Spelling::of).
 #[derive(Default, PartialEq)]
@@ -35,6 +36,10 @@ pub struct Survey {
 #[derive(Clone, Copy, PartialEq)]
 pub enum Standing {
     Right,
+    /// A quick update's [glance](Glance) has found it as recorded.
+    Settled,
+    /// It is not the build's, but a quick update has no need to change it.
+    Left,
     WrongMode,
     Wrong,
     Absent,
@@ -55,14 +60,15 @@ impl Leaver {
 impl Survey {
     /// Fails if something of the player's is in the way, and can't be set aside.
     pub fn take(site: &mut Site, journal: &Journal, stage: Stage) -> Result<Self> {
-        site.enter(stage, journal.target.size());
-        journal.builds().try_for_each(|build| let_owner_enter(&mut site.disk, build))?;
-        site.disk.learn(journal.builds())?;
+        site.enter(stage, if site.stamps.is_some() { 0 } else { journal.target.size() });
+        let glance = &*site.glance(journal)?;
+        journal.builds().try_for_each(|build| let_owner_enter(&mut site.disk, glance, build))?;
+        site.disk.learn(glance, journal.builds())?;
         let mut survey = Self::default();
         survey.find_moved(site, journal)?;
-        let folders_in_the_way = survey.compare(site, journal)?;
+        let folders_in_the_way = survey.compare(site, journal, glance)?;
         for build in journal.builds().skip(1) {
-            survey.find_dropped(site, journal, build)?;
+            survey.find_dropped(site, journal, glance, build)?;
         }
         folders_in_the_way.into_iter().try_for_each(|folder| survey.empty(site, folder))?;
         Ok(survey)
@@ -81,6 +87,12 @@ impl Survey {
 
     pub fn is_wrong(&self, entry: Entry) -> bool {
         matches!(self.standing[entry.number], Standing::Wrong | Standing::Absent)
+    }
+
+    /// The paths of the changed files and links that stay as they are.
+    pub fn left(&self, target: &Manifest) -> Vec<String> {
+        let left = target.entries().filter(|entry| self.standing[entry.number] == Standing::Left);
+        left.map(|entry| entry.path.into()).collect()
     }
 
     /// Whether a file is best finished in its old one, which must be sound and have most of it.
@@ -119,10 +131,20 @@ impl Survey {
     }
 
     /// Returns the folders that are where the target has something else.
-    fn compare(&mut self, site: &mut Site, journal: &Journal) -> Result<Vec<String>> {
+    fn compare(
+        &mut self,
+        site: &mut Site,
+        journal: &Journal,
+        glance: &Glance,
+    ) -> Result<Vec<String>> {
         let (target, mut walk, mut folders) = (&*journal.target, Walk::default(), Vec::new());
         site.disk.adopt("");
         for entry in target.entries() {
+            if let Sight::Settled(_) = glance.sight(entry) {
+                self.standing.push(Standing::Settled);
+                self.is_kept.resize(entry.piece_numbers().end, true);
+                continue;
+            }
             site.advance(0)?;
             let place = site.disk.spelling.of(entry.path);
             let found = walk.stat(&mut site.disk, entry)?;
@@ -136,11 +158,16 @@ impl Survey {
                 }
                 (Kind::Link { target }, Some(Stat::Link(it))) if target == it => Standing::Right,
                 (Kind::File { mode, size }, Some(Stat::File(file)))
-                    if size == file.size
-                        && (mode == file.mode || !file.is_shared)
-                        && *site.hashes(&place, *file)? == *wanted =>
+                    if size == file.size && has_bytes(site, journal, (&place, *file), wanted)? =>
                 {
-                    by_mode(mode == file.mode)
+                    // Its other names, or its owner, would get the new mode too.
+                    let must_be_copied = mode != file.mode && file.is_shared;
+                    if must_be_copied { Standing::Wrong } else { by_mode(mode == file.mode) }
+                }
+                (Kind::File { .. } | Kind::Link { .. }, _)
+                    if glance.sight(entry) == Sight::Unneeded =>
+                {
+                    Standing::Left
                 }
                 _ => Standing::Wrong,
             });
@@ -168,7 +195,11 @@ impl Survey {
             if !has_old {
                 self.is_kept.resize(entry.piece_numbers().end, false);
             } else if !wanted.is_empty() {
-                let old = site.hashes_if_file(&self.old(site, entry.path))?;
+                let old = self.old(site, entry.path);
+                let old = match site.disk.stat(&old)? {
+                    Some(Stat::File(file)) => expected_hashes(site, journal, &old, file)?,
+                    _ => Hashes::default(),
+                };
                 self.is_kept.extend(wanted.iter().zip(0..).map(|(it, at)| old.get(at) == Some(it)));
                 for (_, at) in old.iter().zip(0..).filter(|it| *it.0 == UNREADABLE) {
                     self.unreadable.entry(entry.number).or_default().push(at * PIECE);
@@ -179,9 +210,15 @@ impl Survey {
     }
 
     /// Finds what only `build` has. If the player has changed it, it stays where it is.
-    fn find_dropped(&mut self, site: &mut Site, journal: &Journal, build: &Manifest) -> Result<()> {
+    fn find_dropped(
+        &mut self,
+        site: &mut Site,
+        journal: &Journal,
+        glance: &Glance,
+        build: &Manifest,
+    ) -> Result<()> {
         let mut walk = Walk::default();
-        for old in build.entries() {
+        for old in glance.entries(build) {
             let place = site.disk.spelling.of(old.path);
             let new = site.disk.spelling.entry_at(&journal.target, &place);
             if new.is_some() && !old.kind.is_folder() {
@@ -223,10 +260,22 @@ impl Survey {
     }
 }
 
+fn has_bytes(
+    site: &mut Site,
+    journal: &Journal,
+    (place, found): (&str, FileStat),
+    wanted: &[PieceHash],
+) -> Result<bool> {
+    match site.differs(place, found, wanted) {
+        Some(differs) => site.advance(found.size).map(|()| !differs),
+        None => Ok(*expected_hashes(site, journal, place, found)? == *wanted),
+    }
+}
+
 /// Opens the folders of a build that their owner has shut, since nothing in them could be checked.
-fn let_owner_enter(disk: &mut dyn Disk, build: &Manifest) -> Result<()> {
+fn let_owner_enter(disk: &mut dyn Disk, glance: &Glance, build: &Manifest) -> Result<()> {
     let mut walk = Walk::default();
-    for folder in build.entries().filter(|entry| entry.kind.is_folder()) {
+    for folder in build.entries().filter(|it| it.kind.is_folder() && glance.is_active(it.path)) {
         if let Some(Stat::Folder(mode)) = walk.stat(disk, folder)?
             && mode & OWNER_MAY_ENTER != OWNER_MAY_ENTER
         {

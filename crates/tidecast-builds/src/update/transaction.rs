@@ -19,6 +19,7 @@ use super::site::Site;
 use super::source::{Stage, read};
 use super::supply::{Title, pieces_of};
 use super::survey::{Standing, Survey};
+use super::unread;
 use crate::disk::{Change, Disk};
 use crate::error::{Error, Result};
 use crate::index::Part;
@@ -113,6 +114,7 @@ impl<'a, 's> Transaction<'a, 's> {
     }
 
     fn round(&mut self) -> Result<()> {
+        unread::catch_up(self.site, self.journal)?;
         let target = self.journal.target.clone();
         let mut survey = Survey::take(self.site, self.journal, Stage::Checking)?;
         let is_check = self.journal.builds().count() == 1;

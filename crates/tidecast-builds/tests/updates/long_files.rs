@@ -56,6 +56,7 @@ fn every_kind_of_change_survives_a_repair_and_an_update_of_another_file() {
     ] {
         for wanted in [0, 1] {
             let mut player = start.clone();
+            player.request.checks_fully = true;
             player.disk.change(PACK, change.clone()).unwrap();
             let own = player.tree().bytes(PACK).to_vec();
             player.get_and_keep_pieces(&studio, wanted, PACK);

@@ -16,6 +16,7 @@ mod patches;
 mod player;
 mod preloads;
 mod products;
+mod quick;
 mod real_disks;
 mod repairs;
 mod routes;

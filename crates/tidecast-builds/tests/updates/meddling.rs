@@ -128,10 +128,11 @@ fn studio(random: &mut StdRng) -> Studio {
 }
 
 /// Returns how many updates were killed under a journal, and how many files were set aside.
-fn play(seed: u64) -> (usize, usize) {
+fn play(seed: u64, is_quick: bool) -> (usize, usize) {
     let random = &mut StdRng::seed_from_u64(seed);
     let (studio, mut at) = (studio(random), 0);
     let mut player = Player::with(&studio, at);
+    player.request.checks_fully = !is_quick;
     let paths =
         studio.trees.iter().flat_map(|it| it.0.keys().cloned()).chain(["save".into()]).collect();
     let (written, changed, linked, open) = Default::default();
@@ -176,6 +177,17 @@ fn play(seed: u64) -> (usize, usize) {
             meddler.move_away(&mut player.disk, &path);
         }
         meddler.check_nothing_is_lost(&mut player, &trial);
+        let (found, build) = (player.tree(), &studio.trees[wanted]);
+        let differing = build.0.iter().filter(|it| found.0.get(it.0) != Some(it.1)).map(|it| it.0);
+        assert_eq!(Vec::from_iter(differing.cloned()), player.costs.left, "{trial}");
+        if !player.costs.left.is_empty() {
+            assert!(
+                is_quick && player.costs.left.iter().all(|it| meddler.changed.contains(it)),
+                "{trial}"
+            );
+            player.try_get(&studio, wanted).unwrap();
+            meddler.check_nothing_is_lost(&mut player, &trial);
+        }
         (at, meddler.changed) = (wanted, Vec::new());
         let (found, build) = (player.tree().without(".tidecast"), &studio.trees[at]);
         assert!(
@@ -198,9 +210,18 @@ fn play(seed: u64) -> (usize, usize) {
 
 #[test]
 fn no_byte_of_a_players_is_lost_and_a_folder_with_no_journal_is_a_build() {
+    play_all(false);
+}
+
+#[test]
+fn so_it_is_with_quick_updates_which_list_just_the_files_that_they_leave_changed() {
+    play_all(true);
+}
+
+fn play_all(is_quick: bool) {
     let (journals, kept) = (0..std::env::var("SEEDS").map_or(SEEDS, |it| it.parse().unwrap()))
         .chain(FOUND_BUGS)
-        .map(play)
+        .map(|seed| play(seed, is_quick))
         .fold((0, 0), |sum, it| (sum.0 + it.0, sum.1 + it.1));
     assert!(journals >= 80 && kept >= 80, "{journals} and {kept}");
 }

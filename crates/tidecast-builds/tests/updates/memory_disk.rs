@@ -10,7 +10,7 @@ use std::ops::Range;
 use rand::prelude::*;
 use tidecast_builds::Error;
 use tidecast_builds::internals::{
-    Change, Disk, FileStat, Proven, Room, Stat, Traces, Uncopyable, User,
+    Change, Disk, FileStat, Marks, Proven, Room, Stat, Traces, Uncopyable, User,
 };
 
 use crate::tree::Node;
@@ -182,7 +182,7 @@ impl Disk for MemoryDisk {
                     is_shared: self.linked.contains(inode),
                     stamp: ((*inode as u64) << 32) + changes,
                     written: changes,
-                    marks: Default::default(),
+                    marks: Marks { inode: *inode as u64, modified: changes as i64, changed: 0 },
                 })
             }
         }))

@@ -17,6 +17,7 @@ fn a_save_that_began_as_a_file_of_the_build_is_kept_but_only_once() {
     let old = Tree::of(&[("game", 90_000)]).file("slot", "empty");
     let studio = Studio::publish(&[&old, &old.clone().file("more", "new")], 1);
     let mut player = Player::with(&studio, 0);
+    player.request.checks_fully = true;
     for wanted in [1, 1, 0] {
         save(&mut player, "slot");
         player.get_and_keep(&studio, wanted, "slot");

@@ -4,6 +4,8 @@ use std::cell::{RefCell, RefMut};
 use std::collections::{BTreeSet, HashMap};
 use std::io::ErrorKind;
 use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use tidecast_builds::internals::{
     Change, Disk, Proven, Request, Room, Source, Stat, Traces, User, preload, update,
@@ -41,6 +43,10 @@ pub struct Costs {
     /// Changes and syncs.
     pub operations: usize,
     pub replaced: Vec<Replaced>,
+    pub is_verified: bool,
+    pub left: Vec<String>,
+    /// The bytes that were hashed from the disk itself.
+    pub proven: Arc<AtomicUsize>,
 }
 
 /// What others do to the disk just before each of an update's changes and syncs.
@@ -63,7 +69,9 @@ impl<D: Disk> Player<D> {
         meddler: Meddler<D>,
     ) -> Result<usize, Error> {
         let (index, request) = (&studio.indexes[number], self.request.clone());
-        self.run(studio, meddler, |disk, line| update(disk, line, index, request))
+        let outcome = self.run(studio, meddler, |disk, line| update(disk, line, index, request))?;
+        (self.costs.is_verified, self.costs.left) = (outcome.is_verified, outcome.left);
+        Ok(outcome.patches)
     }
 
     pub fn preload(&mut self, studio: &Studio, number: usize) {
@@ -183,7 +191,14 @@ impl<D: Disk> Disk for Shared<'_, '_, D> {
     }
 
     fn prove(&mut self, path: &str) -> Result<Option<Proven>, Error> {
-        self.0.borrow_mut().disk.prove(path)
+        let mut player = self.0.borrow_mut();
+        let count = player.costs.proven.clone();
+        Ok(player.disk.prove(path)?.map(|mut read| -> Proven {
+            Box::new(move |offset, buffer| {
+                count.fetch_add(buffer.len(), Relaxed);
+                read(offset, buffer)
+            })
+        }))
     }
 
     fn adopt(&mut self, folder: &str) {

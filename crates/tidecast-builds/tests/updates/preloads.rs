@@ -30,6 +30,7 @@ fn only_its_own_index_opens_a_preload() {
     studio.indexes.push(studio.indexes[1].preview());
     assert!(player.try_get(&studio, 3).is_err());
     player.damage("main.pak", 99);
+    player.request.checks_fully = true;
     assert!(player.get_and_keep(&studio, 1, "main.pak").fetched > 0);
 }
 

@@ -33,6 +33,8 @@ fn a_damaged_base_costs_the_patch_and_the_damaged_pieces() {
     for path in ["main.pak", "music.pak"] {
         let mut player = Player::with(&studio, 0);
         player.damage(path, 7 * MIB + 5);
+        // The update has no need to change the music.
+        player.request.checks_fully = path == "music.pak";
         let costs = player.get_and_keep(&studio, 1, path);
         assert_eq!(costs.downloaded(), studio.patch_bytes(0, 1));
         assert!((1..=ONE_FRAME).contains(&costs.fetched), "{costs:?}");
@@ -129,10 +131,13 @@ fn so_is_one_in_a_folder_that_has_no_record() {
 fn a_long_file_with_a_sector_that_stays_unreadable_is_made_elsewhere() {
     let old = Tree::default().file("main.pak", noise(0, MIB).repeat(65));
     let studio = Studio::publish(&[&old, &old.clone().edit("main.pak", |it| it[0] ^= 1)], 1);
-    for (wanted, has_no_holes) in [(0, false), (1, false), (1, true)] {
+    // A quick update replaces only the first piece, and reads no other.
+    for (wanted, has_no_holes, piece) in
+        [(0, false, 5), (1, false, 5), (1, true, 5), (1, false, 0), (1, true, 0)]
+    {
         let mut player = Player::with(&studio, 0);
-        player.disk.has_no_holes = has_no_holes;
-        player.disk.worn = Some((player.disk.inode("main.pak").unwrap(), 5 * MIB as u64));
+        (player.disk.has_no_holes, player.request.checks_fully) = (has_no_holes, piece > 0);
+        player.disk.worn = Some((player.disk.inode("main.pak").unwrap(), piece * MIB as u64));
         assert!(player.get_and_keep_pieces(&studio, wanted, "main.pak").fetched <= ONE_FRAME);
     }
 }

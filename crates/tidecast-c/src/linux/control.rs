@@ -19,9 +19,13 @@ pub unsafe extern "C" fn tidecast_download_progress(
     progress: *mut Progress,
 ) -> Status {
     guard(|| {
-        let Download { control, install, is_install, .. } = required(download, "download")?;
+        let Download { control, install, is_install, is_verified, .. } =
+            required(download, "download")?;
         let now = match is_install.load(Relaxed) {
-            true => super::folder::progress(install),
+            true => Progress {
+                verified: is_verified.load(Relaxed).into(),
+                ..super::folder::progress(install)
+            },
             false => Progress {
                 waiting_for_turn: control.is_waiting_for_turn().into(),
                 waiting_for_storage: control.is_waiting_for_sink().into(),

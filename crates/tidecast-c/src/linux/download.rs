@@ -26,6 +26,7 @@ pub struct Download {
     pub(crate) control: Control,
     pub(crate) install: InstallControl,
     pub(crate) is_install: AtomicBool,
+    pub(crate) is_verified: AtomicBool,
     pub(super) listener: Listener,
     _threads: Threads,
 }
@@ -62,6 +63,9 @@ pub unsafe extern "C" fn tidecast_download_new(
         if options.replace != 0 {
             install = install.replacing();
         }
+        if options.full_check != 0 {
+            install = install.checking_fully();
+        }
         if let Some(path) = optional_path(options.old_version) {
             let unusable =
                 |why| Status::Storage.because(format!("can't reuse {}: {why}", path.display()));
@@ -72,6 +76,7 @@ pub unsafe extern "C" fn tidecast_download_new(
             control,
             install: install.control(),
             is_install: false.into(),
+            is_verified: false.into(),
             waiting: Mutex::new(Some((download, install))),
             listener,
             _threads: Threads::for_download(multicast),

@@ -13,8 +13,10 @@ use crate::arguments::{self, required};
 use crate::progress::{Progress, Stage};
 use crate::status::{Failure, Status, guard};
 
-/// Installs, updates or repairs the folder at `path`, and returns once every file of the build is
-/// proven and synced. It keeps trying as `tidecast_download_to_file` does. The options' `expected_hash`
+/// Installs, updates or repairs the folder at `path`, and returns once all that it wrote is proven and synced.
+/// An update is quick: it leaves the files that it has no need to change. With the option `full_check`, or with
+/// nothing to update, it reads and repairs every file, and then sets the progress's `verified`.
+/// It keeps trying as `tidecast_download_to_file` does. The options' `expected_hash`
 /// is then the build's, as `tidecast publish` printed it, and `old_version` and wanted ranges have no
 /// effect. On success it fills the 32 bytes at `hash`, which may be NULL.
 #[unsafe(no_mangle)]
@@ -61,6 +63,24 @@ pub unsafe extern "C" fn tidecast_download_replaced(
             let kept_as = kept_as.as_ref().map_or(std::ptr::null(), |path| path.as_ptr());
             // SAFETY: the header's rules.
             unsafe { visit(context, path.as_ptr(), kept_as) };
+        }
+        Ok(())
+    })
+}
+
+/// Once a quick update has ended, calls `visit` for each changed file that it had no need to touch, such as the
+/// player's settings. The paths are as in `tidecast_download_replaced`.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn tidecast_download_left(
+    download: Option<&Download>,
+    visit: Option<unsafe extern "C-unwind" fn(context: *mut c_void, path: *const c_char)>,
+    context: *mut c_void,
+) -> Status {
+    guard(|| {
+        let (download, visit) = (required(download, "download")?, required(visit, "visit")?);
+        for path in download.install.left().into_iter().map(text) {
+            // SAFETY: the header's rules.
+            unsafe { visit(context, path.as_ptr()) };
         }
         Ok(())
     })
@@ -129,6 +149,7 @@ unsafe fn run(
         handle.is_install.store(true, Relaxed);
         let events = &mut |event| handle.listener.tell(event);
         let installed = super::reserve::guarding(|| Ok(work(install, path, events)?))?;
+        handle.is_verified.store(installed.is_verified, Relaxed);
         if !hash.is_null() {
             // SAFETY: it has 32 bytes.
             unsafe { hash.cast::<[u8; 32]>().write(installed.build.0) };

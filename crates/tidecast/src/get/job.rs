@@ -63,6 +63,8 @@ pub struct Got {
     pub hash: ObjectId,
     pub size: u64,
     pub progress: Progress,
+    /// A quick update reads only what it changes.
+    pub is_verified: bool,
 }
 
 impl Job {
@@ -78,6 +80,9 @@ impl Job {
             }
             if get.replace {
                 install = install.replacing();
+            }
+            if get.full_check {
+                install = install.checking_fully();
             }
             return Ok(Self::Install(way, install.into()));
         }
@@ -196,6 +201,14 @@ impl Handle {
         control.replaced().into_iter().map(describe).collect()
     }
 
+    /// The changed files that a quick update had no need to touch.
+    pub fn left(&self) -> Vec<String> {
+        match self {
+            Self::Download(_) => Vec::new(),
+            Self::Install(control) => control.left(),
+        }
+    }
+
     pub fn view(&self) -> View {
         match self {
             Self::Download(control) => View {
@@ -221,9 +234,12 @@ impl Handle {
 
 fn downloaded(outcome: Result<Summary, Error>) -> Result<Outcome> {
     match outcome {
-        Ok(Summary { layout, progress, .. }) => {
-            Ok(Outcome::Got(Got { hash: layout.object(), size: progress.total_bytes, progress }))
-        }
+        Ok(Summary { layout, progress, .. }) => Ok(Outcome::Got(Got {
+            hash: layout.object(),
+            size: progress.total_bytes,
+            progress,
+            is_verified: true,
+        })),
         Err(Error::Sink(full @ SinkError::DiskFull { .. })) => Err(make_room(full)),
         Err(error) => Err(error.into()),
     }
@@ -231,8 +247,8 @@ fn downloaded(outcome: Result<Summary, Error>) -> Result<Outcome> {
 
 fn installed(outcome: Result<builds::Installed, builds::Error>) -> Result<Outcome> {
     match outcome {
-        Ok(builds::Installed { build, size, download, .. }) => {
-            Ok(Outcome::Got(Got { hash: ObjectId(build.0), size, progress: download }))
+        Ok(builds::Installed { build, size, download, is_verified, .. }) => {
+            Ok(Outcome::Got(Got { hash: ObjectId(build.0), size, progress: download, is_verified }))
         }
         Err(builds::Error::NotABuild) => Ok(Outcome::Instead(Way::File)),
         Err(other @ builds::Error::AnotherGame(_)) => {

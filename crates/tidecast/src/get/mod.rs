@@ -57,6 +57,10 @@ pub struct Get {
     /// Delete the game that the folder holds, even if it is of another product
     #[arg(long, conflicts_with = "in_place")]
     replace: bool,
+    /// Read and repair every file of a folder, and not only those that the update changes. A run with nothing to
+    /// update always does
+    #[arg(long, conflicts_with_all = ["in_place", "reuse", "preload"])]
+    full_check: bool,
     /// Get it as its publisher, even before its release. A studio's or a named admin's folder always does
     #[arg(long, conflicts_with_all = ["token_file", "console"])]
     early: bool,
@@ -134,7 +138,11 @@ impl Get {
         note!(
             "{} {} in {:.1?}: {} came by multicast and {} by unicast",
             DecimalBytes(if self.preload { got.progress.total_bytes } else { got.size }),
-            if self.preload { "preloaded" } else { "verified" },
+            match (self.preload, got.is_verified) {
+                (true, _) => "preloaded",
+                (false, true) => "verified",
+                (false, false) => "updated",
+            },
             took,
             DecimalBytes(got.progress.multicast_bytes),
             DecimalBytes(got.progress.unicast_bytes),
@@ -163,6 +171,9 @@ impl Get {
                 await_end(&news, started.is_some());
             });
         control.replaced().iter().for_each(|line| note!("{line}"));
+        for path in control.left() {
+            note!("{path:?} is not the build's, and was left as it is. --full-check repairs it");
+        }
         outcome.with_context(|| {
             format!(
                 "can't get {}{:?}",

@@ -29,6 +29,34 @@ fn get_names_the_files_that_it_keeps_and_replaces_another_game_only_on_request()
     assert!(repair.printed().contains("kept as \"main.pak.yours-1\""), "{}", repair.printed());
 }
 
+/// Publishes `fix-1` and `fix-2`, which differ only in `code`.
+fn publish_a_hotfix(work: &Workdir) {
+    fs::create_dir(work.path("fix")).unwrap();
+    work.write("fix/main.pak", 3_000_000);
+    fs::write(work.path("fix/settings"), "quiet").unwrap();
+    for version in ["1", "2"] {
+        fs::write(work.path("fix/code"), version).unwrap();
+        work.run(&format!("publish --fleet fleet fix --name fix-{version}"));
+    }
+}
+
+#[test]
+fn a_quick_update_is_not_called_verified_and_names_what_it_left() {
+    let (work, _up) = Workdir::with_fleet();
+    publish_a_hotfix(&work);
+    work.run("get --fleet fleet fix-1 -o game");
+    fs::write(work.path("game/settings"), "loud!").unwrap();
+    for (asked, said, settings) in [
+        ("fix-2", ["\"settings\" is not the build's, and was left", "updated in"], "loud!"),
+        ("fix-1 --full-check", ["kept as \"settings.yours-1\"", "verified in"], "quiet"),
+    ] {
+        let mut get = work.start(&format!("get --fleet fleet -o game {asked}"));
+        get.succeed();
+        assert!(said.iter().all(|it| get.printed().contains(it)), "{}", get.printed());
+        assert_eq!(fs::read_to_string(work.path("game/settings")).unwrap(), settings);
+    }
+}
+
 #[test]
 fn a_mod_in_a_long_pack_is_kept_and_put_back() {
     let (work, _up) = Workdir::with_fleet();
