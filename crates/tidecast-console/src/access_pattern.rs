@@ -1,8 +1,8 @@
 //! The sizes, places and intervals by which a download uses its disk. `tidecast-disk` models consoles' disks from them.
 
 pub use crate::backlog::Backlog;
+pub use crate::checkpoint::{WRITE_OUT, block_interval};
 pub use crate::disk_speed::{PROBE, WORTH_PROBING, speed_of};
-pub use crate::file_sink::checkpoint::{WRITE_OUT, block_interval};
 pub use crate::file_sink::record::slot;
 pub use crate::proof::RUN as READ_BACK_RUN;
 pub use crate::scratch::format::{Format, MAX_STORED_ROW};

@@ -4,6 +4,8 @@
 pub mod access_pattern;
 mod application;
 mod backlog;
+#[doc(hidden)]
+pub mod checkpoint;
 mod control;
 mod data_file;
 mod diagnosis;
@@ -20,7 +22,8 @@ mod last_report;
 pub mod lease;
 mod line;
 mod long_call;
-mod page_cache;
+#[doc(hidden)]
+pub mod page_cache;
 mod paused;
 mod progress_throttle;
 #[doc(hidden)]

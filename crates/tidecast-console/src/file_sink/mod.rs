@@ -9,7 +9,7 @@
 //! - No file is trusted: a block from an earlier download is held only once it is proven again.
 //! - No verdict outlives a download: the next one to the same sink checks the file again.
 
-pub(crate) mod checkpoint;
+mod claims;
 pub(crate) mod destination;
 mod ownership;
 mod permissions;
@@ -26,7 +26,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use checkpoint::{Checkpoints, GENERATIONS_PER_DOUBLE};
+use claims::Claims;
 use destination::Destination;
 pub use reader::ProvenReader;
 use record::Record;
@@ -35,6 +35,7 @@ use survey::{Leftovers, Survey};
 use tidecast_wire::code::Coding;
 use writer::Writer;
 
+use crate::checkpoint::{Checkpoints, GENERATIONS_PER_DOUBLE};
 use crate::data_file::DataFile;
 use crate::proof::{Proof, Stamp};
 use crate::room::{self, Demand, Plan, Room};
@@ -63,6 +64,7 @@ pub struct FileSink {
     /// All reads and writes of that go through this.
     data: Arc<DataFile>,
     record: Arc<Record>,
+    claims: Arc<Claims>,
     checkpoints: Checkpoints,
     rows: Option<Arc<ScratchFile>>,
     held: ProvenReader,
@@ -123,12 +125,10 @@ impl FileSink {
         }
         let partial = Arc::new(destination.lock(PARTIAL)?);
         let record = Arc::new(Record(destination.lock(RECORD)?));
+        let claims = Arc::new(Claims::new(partial.clone(), record.clone()));
         let mut sink = Self {
-            checkpoints: Checkpoints::start(
-                partial.clone(),
-                record.clone(),
-                destination.with_extension(ROWS),
-            )?,
+            checkpoints: Checkpoints::start(claims.clone(), destination.with_extension(ROWS))?,
+            claims,
             rows: None,
             held,
             written: BlockSet::default(),
@@ -259,7 +259,7 @@ impl FileSink {
         }
         self.held.want(Some(layout.object()));
         self.state = State::Open(*layout);
-        self.checkpoints.bypass_cache(page_cache::is_too_large(layout.length()));
+        self.claims.bypass_cache(page_cache::is_too_large(layout.length()));
         if !self.fits(layout)? {
             return Err(ErrorKind::StorageFull.into());
         }
@@ -296,8 +296,8 @@ impl FileSink {
         let (partial, data, held) = (self.partial.clone(), self.data.clone(), self.held.clone());
         let writes_spans_directly =
             page_cache::suits_direct_writes(partial.file(), layout.length());
-        let claims = self.checkpoints.claims();
-        let writer = Writer { layout, partial, held, claims, data, writes_spans_directly };
+        let (claims, writes) = (self.claims.clone(), self.checkpoints.writes());
+        let writer = Writer { layout, partial, held, claims, writes, data, writes_spans_directly };
         self.writer = Some(writer.into());
     }
 

@@ -11,11 +11,11 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Instant;
 
-use super::checkpoint::block_interval;
 use super::destination::Destination;
 use super::reader::{Checksum, checksum};
 use super::record::{HEADER_LEN, header, read_header};
 use super::{PARTIAL, WAITING, ownership};
+use crate::checkpoint::block_interval;
 use crate::work_file::WorkFile;
 use crate::{BlockReader, Layout, ProvenBlock};
 

@@ -10,8 +10,10 @@ use std::sync::Arc;
 use tidecast_wire::ids::BlockIndex;
 use tidecast_wire::proof::Node;
 
-use super::checkpoint::Claims;
+use super::claims::Claims;
 use super::reader::{Checksum, ProvenReader, checksum};
+use super::record::Claim;
+use crate::checkpoint::Writes;
 use crate::data_file::DataFile;
 use crate::room::is_disk_full;
 use crate::work_file::{WorkFile, naming};
@@ -21,7 +23,8 @@ pub struct Writer {
     pub layout: Layout,
     pub partial: Arc<WorkFile>,
     pub held: ProvenReader,
-    pub claims: Claims,
+    pub claims: Arc<Claims>,
+    pub writes: Writes,
     pub data: Arc<DataFile>,
     pub writes_spans_directly: bool,
 }
@@ -36,7 +39,7 @@ impl Writer {
     fn write(&self, first: BlockIndex, bytes: &[u8], is_span: bool) -> io::Result<()> {
         loop {
             match self.try_write(first, bytes, is_span) {
-                Err(error) if is_disk_full(&error) && self.claims.make_way(&self.layout)? => {}
+                Err(error) if is_disk_full(&error) && self.writes.make_way(&self.layout)? => {}
                 outcome => return outcome,
             }
         }
@@ -53,7 +56,8 @@ impl Writer {
 
     fn note(&self, block: BlockIndex, checksum: Checksum, proof: &[Node]) -> io::Result<()> {
         self.held.insert(block, checksum);
-        self.claims.add(&self.layout, block, proof)
+        self.claims.add(Claim::new(&self.layout, block, proof));
+        self.writes.add(&self.layout, self.layout.block_len(block))
     }
 }
 

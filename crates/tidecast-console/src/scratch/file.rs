@@ -107,6 +107,10 @@ impl ScratchFile {
         }
     }
 
+    pub(crate) fn free_bytes(&self) -> io::Result<u64> {
+        self.rows.file().free_bytes()
+    }
+
     /// The room that a generation's rows take.
     pub(crate) fn bytes_of(&self, generation: Generation) -> u64 {
         self.rows.bytes_of(generation)

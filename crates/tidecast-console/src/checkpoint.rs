@@ -1,7 +1,7 @@
 //! Makes what was written last through a power cut, on a thread of its own.
 //!
-//! A checkpoint syncs blocks, then claims them in the record, and only then frees the rows that they
-//! were decoded from. So at any moment a generation is on disk as its rows or as its blocks.
+//! A checkpoint makes a sink's blocks [durable](Durable), and only then frees the rows that they were decoded from.
+//! So at any moment a generation is on disk as its rows or as its blocks.
 
 use std::path::PathBuf;
 use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError};
@@ -10,21 +10,17 @@ use std::{fs, io, mem};
 
 use tidecast_threads::{Stack, Task, spawn};
 use tidecast_wire::code::HashList;
-use tidecast_wire::ids::BlockIndex;
-use tidecast_wire::proof::Node;
 
-use super::record::{Claim, Record};
 use crate::room::is_out_of_room;
-use crate::work_file::{WorkFile, naming};
 use crate::{
     EachBatch, Generation, Layout, Need, ReceivedRow, Scratch, ScratchFile, SymbolCounts, Threads,
-    lock, page_cache,
+    lock,
 };
 
 /// How often a download that gets only rows looks whether its file is still in place.
 const LOOK: Duration = Duration::from_millis(500);
 /// Past this the download waits for the disk, which is then 1 GiB of the largest blocks behind.
-const MAX_UNCLAIMED: usize = 4096;
+const MAX_UNSYNCED: usize = 4096;
 /// Between checkpoints, the disk is given blocks this many bytes at a time.
 pub const WRITE_OUT: usize = 8 << 20;
 /// One generation in this many may be on disk twice, as rows and as blocks, while the next is written.
@@ -37,6 +33,26 @@ pub fn block_interval(layout: &Layout) -> Duration {
     Duration::from_millis(if layout.length() < 256 << 20 { 500 } else { 2000 })
 }
 
+/// Where a sink has put its blocks, on the same disk as its rows.
+pub trait Durable: Send + Sync {
+    /// Makes every block that was written before this call survive a power cut.
+    fn sync(&self) -> io::Result<()>;
+
+    /// Ends a checkpoint with whatever the next decode need not wait for.
+    fn settle(&self) -> io::Result<()> {
+        Ok(())
+    }
+
+    /// Has the disk begin on what was written, so that the next sync finds less to wait for.
+    fn start_writing(&self) {}
+
+    /// Fails if it was moved or deleted.
+    fn check_in_place(&self) -> io::Result<()>;
+
+    /// The room that the blocks have yet to take.
+    fn room_needed(&self, layout: &Layout) -> u64;
+}
+
 /// The thread, which ends when this is dropped.
 pub struct Checkpoints {
     shared: Arc<Shared>,
@@ -44,11 +60,10 @@ pub struct Checkpoints {
 }
 
 /// Tells the checkpoints of blocks that were written.
-pub struct Claims(Arc<Shared>);
+pub struct Writes(Arc<Shared>);
 
 struct Shared {
-    data: Arc<WorkFile>,
-    record: Arc<Record>,
+    blocks: Arc<dyn Durable>,
     /// Rows may lie there that this download does not use.
     rows_path: PathBuf,
     state: Mutex<State>,
@@ -58,8 +73,6 @@ struct Shared {
 #[derive(Default)]
 struct State {
     scratch: Option<Arc<ScratchFile>>,
-    /// Whether synced data leaves the page cache.
-    bypasses_cache: bool,
     waiting: Work,
     /// How many generations the running checkpoint has yet to free.
     running: Option<usize>,
@@ -70,29 +83,30 @@ struct State {
 
 #[derive(Default)]
 struct Work {
-    claims: Vec<Claim>,
-    /// Bytes of their blocks that the disk has not been given.
+    /// How many writes it has to sync.
+    writes: usize,
+    /// Their bytes that the disk has not been given.
     unwritten: usize,
-    /// When the claims are to be made.
-    claims_due: Option<Instant>,
+    /// When they are to be synced.
+    writes_due: Option<Instant>,
     released: Vec<Generation>,
 }
 
-/// The file sink's scratch space, which its checkpoints free.
+/// A sink's scratch space, which its checkpoints free.
 struct CheckpointedScratch {
     layout: Layout,
     file: Arc<ScratchFile>,
     shared: Arc<Shared>,
     most_doubles: usize,
-    /// When the partial file was last seen to be in place.
+    /// When the blocks were last seen to be in place.
     checked: Mutex<Instant>,
 }
 
 impl Checkpoints {
-    pub fn start(data: Arc<WorkFile>, record: Arc<Record>, rows_path: PathBuf) -> io::Result<Self> {
+    /// `rows_path` is that of the sink's scratch file.
+    pub fn start(blocks: Arc<dyn Durable>, rows_path: PathBuf) -> io::Result<Self> {
         let shared = Arc::new(Shared {
-            data,
-            record,
+            blocks,
             rows_path,
             state: Mutex::default(),
             changed: Condvar::new(),
@@ -103,10 +117,7 @@ impl Checkpoints {
         Ok(Self { shared, thread: Some(thread) })
     }
 
-    pub fn bypass_cache(&self, bypasses: bool) {
-        lock(&self.shared.state).bypasses_cache = bypasses;
-    }
-
+    /// Scratch space in `file`, from which checkpoints free the rows that are released.
     pub fn attach(&self, layout: Layout, file: Arc<ScratchFile>) -> Arc<dyn Scratch> {
         lock(&self.shared.state).scratch = Some(file.clone());
         let most_doubles = file.symbols().len() / GENERATIONS_PER_DOUBLE;
@@ -124,39 +135,37 @@ impl Checkpoints {
         lock(&self.shared.state).scratch = None;
     }
 
-    pub fn claims(&self) -> Claims {
-        Claims(self.shared.clone())
+    /// A handle for the threads that write.
+    pub fn writes(&self) -> Writes {
+        Writes(self.shared.clone())
     }
 
-    /// Returns once everything so far is synced and claimed.
+    /// Returns once everything so far is durable.
     pub fn flush(&self) -> io::Result<()> {
         self.shared.flush()
     }
 }
 
-impl Claims {
+impl Writes {
     /// Frees rows after a write has found the disk full, and returns whether to try again.
     pub fn make_way(&self, layout: &Layout) -> io::Result<bool> {
         let Some(scratch) = lock(&self.0.state).scratch.clone() else {
             return Ok(fs::remove_file(&self.0.rows_path).is_ok());
         };
-        let in_all = self.0.room_needed(layout).max(1);
+        let in_all = self.0.blocks.room_needed(layout).max(1);
         Ok(self.0.await_frees(0)
             || scratch.give_way(&Need { now: u64::MAX, in_all, decoded: None })?)
     }
 
-    /// Notes a block that was written. An error is that of an earlier checkpoint.
-    pub fn add(&self, layout: &Layout, block: BlockIndex, proof: &[Node]) -> io::Result<()> {
-        let mut state = self.0.wait_until(|state| state.waiting.claims.len() < MAX_UNCLAIMED);
-        state.waiting.claims.push(Claim::new(layout, block, proof));
+    /// Notes a write of so many bytes. An error is that of an earlier checkpoint.
+    pub fn add(&self, layout: &Layout, bytes: usize) -> io::Result<()> {
+        let mut state = self.0.wait_until(|state| state.waiting.writes < MAX_UNSYNCED);
+        state.waiting.writes += 1;
         let unwritten = state.waiting.unwritten;
-        state.waiting.unwritten += layout.block_len(block);
+        state.waiting.unwritten += bytes;
         let is_enough = unwritten < WRITE_OUT && state.waiting.unwritten >= WRITE_OUT;
-        if state.waiting.claims_due.is_none()
-            || state.waiting.claims.len() == MAX_UNCLAIMED
-            || is_enough
-        {
-            state.waiting.claims_due.get_or_insert_with(|| Instant::now() + block_interval(layout));
+        if state.waiting.writes_due.is_none() || state.waiting.writes == MAX_UNSYNCED || is_enough {
+            state.waiting.writes_due.get_or_insert_with(|| Instant::now() + block_interval(layout));
             self.0.changed.notify_all();
         }
         state.take_failure()
@@ -176,12 +185,12 @@ impl Drop for Checkpoints {
 impl State {
     /// When the next checkpoint starts, if there is work for one.
     fn due(&self) -> Option<Instant> {
-        let Work { claims, claims_due, released, .. } = &self.waiting;
-        let is_urgent = !released.is_empty() || claims.len() >= MAX_UNCLAIMED;
-        if is_urgent || (self.is_flushing && claims_due.is_some()) {
+        let Work { writes, writes_due, released, .. } = &self.waiting;
+        let is_urgent = !released.is_empty() || *writes >= MAX_UNSYNCED;
+        if is_urgent || (self.is_flushing && writes_due.is_some()) {
             Some(Instant::now())
         } else {
-            *claims_due
+            *writes_due
         }
     }
 
@@ -203,17 +212,17 @@ impl Shared {
                 } else {
                     state.waiting.unwritten = 0;
                     drop(state);
-                    page_cache::start_writing(self.data.file());
+                    self.blocks.start_writing();
                 }
                 continue;
             }
             let work = mem::take(&mut state.waiting);
             state.running = Some(work.released.len());
-            let (scratch, bypasses_cache) = (state.scratch.clone(), state.bypasses_cache);
+            let scratch = state.scratch.clone();
             drop(state);
             self.changed.notify_all();
 
-            let outcome = self.checkpoint(work, scratch, bypasses_cache);
+            let outcome = self.checkpoint(work, scratch);
             let mut state = lock(&self.state);
             if let Err(error) = outcome {
                 // A failed sync may have dropped later blocks' pages too, so their rows must stay.
@@ -225,30 +234,18 @@ impl Shared {
         }
     }
 
-    fn checkpoint(
-        &self,
-        work: Work,
-        scratch: Option<Arc<ScratchFile>>,
-        bypasses_cache: bool,
-    ) -> io::Result<()> {
-        self.data.check_in_place()?;
-        if !work.claims.is_empty() {
-            self.data.sync()?;
-            if bypasses_cache {
-                page_cache::release(self.data.file());
-            }
-            self.record.claim(&work.claims).map_err(naming("can't write", self.record.0.path()))?;
-        }
+    fn checkpoint(&self, work: Work, scratch: Option<Arc<ScratchFile>>) -> io::Result<()> {
+        self.blocks.check_in_place()?;
+        self.blocks.sync()?;
         if let Some(scratch) = &scratch {
             // On a full disk, the tally of rows that are gone may find no room, and is not needed.
             let discard = |generation: &_| scratch.discard(*generation).err();
             let failure = work.released.iter().filter_map(discard).find(|it| !is_out_of_room(it));
             failure.map_or(Ok(()), Err)?;
         }
-        // The next decode need not wait for the record, as the hash list proves whole spans without it.
         lock(&self.state).running = Some(0);
         self.changed.notify_all();
-        if work.claims.is_empty() { Ok(()) } else { self.record.0.sync() }
+        self.blocks.settle()
     }
 
     fn flush(&self) -> io::Result<()> {
@@ -268,11 +265,6 @@ impl Shared {
         must_wait
     }
 
-    /// The room that the partial file has yet to take.
-    fn room_needed(&self, layout: &Layout) -> u64 {
-        layout.length().saturating_sub(self.data.taken())
-    }
-
     fn wait_until(&self, is_met: impl Fn(&State) -> bool) -> MutexGuard<'_, State> {
         let waited = self.changed.wait_while(lock(&self.state), |state| !is_met(state));
         waited.unwrap_or_else(PoisonError::into_inner)
@@ -285,7 +277,7 @@ impl Scratch for CheckpointedScratch {
     }
 
     fn has_room_for(&self, missing_bytes: u64) -> bool {
-        self.file.has_room_beside(missing_bytes, self.shared.room_needed(&self.layout))
+        self.file.has_room_beside(missing_bytes, self.shared.blocks.room_needed(&self.layout))
     }
 
     fn prepare(&self, missing_bytes: u64, extra_memory: usize) -> Option<u64> {
@@ -296,7 +288,7 @@ impl Scratch for CheckpointedScratch {
         let mut checked = lock(&self.checked);
         if checked.elapsed() >= LOOK {
             // Only rows may come for hours, and no checkpoint would notice that the file has gone.
-            self.shared.data.check_in_place()?;
+            self.shared.blocks.check_in_place()?;
             *checked = Instant::now();
         }
         self.file.keep(row)
@@ -355,14 +347,14 @@ impl Scratch for CheckpointedScratch {
     }
 
     fn make_room(&self, _: Generation) -> io::Result<()> {
-        let is_tight = self.shared.data.free_bytes()? < TIGHT_BYTES;
+        let is_tight = self.file.free_bytes()? < TIGHT_BYTES;
         self.shared.await_frees(if is_tight { 0 } else { self.most_doubles });
         Ok(())
     }
 
     fn make_way(&self, need: &Need) -> io::Result<bool> {
         // Where files have no holes, the partial file has had its room from the start.
-        let in_all = need.in_all.min(self.shared.room_needed(&self.layout));
+        let in_all = need.in_all.min(self.shared.blocks.room_needed(&self.layout));
         let need = Need { now: need.now.min(in_all), in_all, ..*need };
         if !self.file.is_in_the_way(&need)? {
             return Ok(need.decoded.is_some_and(|solved| self.file.drop_unwritten(solved)));
