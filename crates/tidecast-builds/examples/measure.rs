@@ -10,11 +10,14 @@ use std::fs::{self, File};
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::Instant;
 
 use rustix::time::{ClockId, clock_gettime};
-use tidecast_builds::internals::{Folder, Request, Source, update};
+use tidecast_builds::internals::{Folder, Request, Source, Unpacker, update};
 use tidecast_builds::{Build, Index, OutwardLinks, Part, Release, Replaced, Report, Stage};
+
+const SPAN_BYTES: u64 = 1 << 20;
 
 type Outcome<T = ()> = Result<T, Box<dyn Error>>;
 type Answer<T = ()> = Result<T, tidecast_builds::Error>;
@@ -85,6 +88,18 @@ impl Source for Shelf<'_> {
     fn start(&mut self, part: &Part, path: &str) -> Answer {
         fs::copy(self.shelf.join(part.object.to_string()), self.folder.join(path)).unwrap();
         self.arriving = File::open(self.folder.join(path)).ok();
+        Ok(())
+    }
+
+    fn unpack(&mut self, unpacker: Arc<Unpacker>) -> Answer {
+        let title = File::open(self.shelf.join(unpacker.part().object.to_string())).unwrap();
+        let disk = &mut Folder::open(self.folder)?;
+        for lacking in unpacker.lacking() {
+            for start in lacking.clone().step_by(SPAN_BYTES as usize) {
+                let span = start..lacking.end.min(start + SPAN_BYTES);
+                unpacker.take(disk, start, &read(&title, &span))?;
+            }
+        }
         Ok(())
     }
 

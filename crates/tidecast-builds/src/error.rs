@@ -108,6 +108,16 @@ pub enum Error {
     Download(tidecast_console::Error),
 }
 
+impl Error {
+    pub(crate) fn is_disk_full(&self) -> bool {
+        match self {
+            Self::DiskFull { .. } => true,
+            Self::Disk { cause, .. } => tidecast_console::is_disk_full(cause),
+            _ => false,
+        }
+    }
+}
+
 pub(crate) type Result<T> = std::result::Result<T, Error>;
 
 pub(crate) fn malformed(why: impl ToString) -> Error {
@@ -131,6 +141,10 @@ impl From<tidecast_console::Error> for Error {
         use tidecast_console::{Error::Sink, SinkError};
         match error {
             Sink(SinkError::DiskFull { needed }) => Self::DiskFull { needed },
+            // An unpacker's own errors pass through its download.
+            Sink(SinkError::Io(cause)) => {
+                cause.downcast().unwrap_or_else(|cause| Self::Download(Sink(SinkError::Io(cause))))
+            }
             error => Self::Download(error),
         }
     }

@@ -47,11 +47,12 @@ pub use update::{Onto, Replaced, Stage, put_back};
 pub mod internals {
     pub use crate::compression::compress;
     pub use crate::disk::{
-        Change, Disk, FileStat, Folder, Marks, Proven, Room, Stat, Traces, Uncopyable, User,
+        Advance, Change, Disk, FileStat, Folder, Marks, Proven, Room, Stat, ToHash, Traces,
+        Uncopyable, User,
     };
-    pub use crate::manifest::{Draft, Kind, Manifest, hash_piece};
+    pub use crate::manifest::{Draft, Kind, Manifest, PieceHash, hash_piece};
     pub use crate::pack::{Buffers, Copy, Extent, Recipe, Table};
     pub use crate::update::{
-        Outcome, PiecesTable, Record, Request, Source, Stamp, preload, put_back_on, update,
+        Outcome, PiecesTable, Record, Request, Source, Stamp, Unpacker, preload, put_back_on, update,
     };
 }

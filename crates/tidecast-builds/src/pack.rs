@@ -9,8 +9,9 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 
 use crate::compression::{inflate, inflate_within};
+use crate::disk::PAGE;
 use crate::error::{Result, malformed, require};
-use crate::manifest::Manifest;
+use crate::manifest::{Manifest, PIECE};
 
 /// These three bound a console's memory.
 pub const MAX_FRAME_BYTES: u64 = 8 << 20;
@@ -58,6 +59,8 @@ pub struct Frame {
     pub recipe: Recipe,
     /// Its place in the title.
     pub at: Range<u64>,
+    /// Where its recipe is in the table.
+    pub entry: usize,
 }
 
 /// A title's recipes, all checked. They stay encoded, as they then take a third of the memory.
@@ -95,11 +98,17 @@ impl Table {
     pub fn frames(&self) -> impl Iterator<Item = Frame> {
         let (mut rest, mut end) = (&self.recipes[..], self.frames_at);
         std::iter::from_fn(move || {
+            let entry = self.recipes.len() - rest.len();
             let recipe = Recipe::take(&mut rest).ok()?;
             let at = end..end + u64::from(recipe.packed_len);
             end = at.end;
-            Some(Frame { recipe, at })
+            Some(Frame { recipe, at, entry })
         })
+    }
+
+    /// The recipe at a frame's [entry](Frame::entry).
+    pub fn recipe(&self, entry: usize) -> Recipe {
+        Recipe::take(&mut &self.recipes[entry..]).expect("every recipe was checked")
     }
 }
 
@@ -113,19 +122,20 @@ impl Recipe {
         self.copies.iter().map(|copy| copy.from).chain(self.context.iter().copied())
     }
 
-    /// Makes the output. `read_old` fills a buffer from an offset in the old stream.
+    /// Makes the output, which starts on a page of memory. `read_old` fills a buffer from an offset in the old stream.
     pub fn follow<'b>(
         &self,
         packed: &[u8],
         target: &Manifest,
         buffers: &'b mut Buffers,
         mut read_old: impl FnMut(u64, &mut [u8]),
-    ) -> Result<&'b [u8]> {
+    ) -> Result<&'b mut [u8]> {
         let literals = self.inflate(packed, target, buffers, &mut read_old)?;
-        let mut literals = &buffers.literals[..literals];
+        let literals = first(&mut buffers.literals, literals as u64);
         if self.copies.is_empty() {
             return Ok(literals);
         }
+        let mut literals = &*literals;
         // The context has served, so the output takes its place.
         let output = first(&mut buffers.context, self.output_len(target));
         let mut rest = &mut *output;
@@ -224,10 +234,13 @@ impl Extent {
     }
 }
 
-/// So many bytes of `buffer`, with whatever they last held.
+/// So many bytes of `buffer` from its first page on, with whatever they last held.
 fn first(buffer: &mut Vec<u8>, length: u64) -> &mut [u8] {
-    buffer.resize(buffer.len().max(length as usize), 0);
-    &mut buffer[..length as usize]
+    if buffer.len() < length as usize + PAGE {
+        *buffer = vec![0; length.next_multiple_of(PIECE) as usize + PAGE];
+    }
+    let start = buffer.as_ptr().align_offset(PAGE);
+    &mut buffer[start..][..length as usize]
 }
 
 fn total(lengths: impl Iterator<Item = u32>) -> u64 {

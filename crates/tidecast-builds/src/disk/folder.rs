@@ -12,22 +12,28 @@ use cap_std::fs::{
 };
 use rustix::fs::{Access, AtFlags, FallocateFlags, OFlags};
 use rustix::io::Errno;
+use tidecast_console::page_cache;
 use tidecast_console::proof::{Proof, Synced};
 use twox_hash::XxHash3_64;
 
 use super::copies::{self, Uncopyable};
 use super::moves::{self, move_if_free};
-use super::operations::{Change, Disk, FileStat, GoOn, Marks, Proven, Room, Stat, Traces, User};
+use super::operations::{
+    Advance, Change, Disk, FileStat, GoOn, Marks, Proven, Room, Stat, ToHash, Traces, User,
+};
 use super::parents::Parents;
+use super::queue::ReadQueue;
 use super::records::{self, RECORD, if_present};
-use super::{extents, users};
+use super::{extents, read_back, users, writing};
 use crate::error::{Error, Result, cant};
-use crate::manifest::{WORK, parent};
+use crate::manifest::{PieceHash, WORK, parent};
 
 /// How many files stay open, since one that was just used tends to be used again.
 const OPEN_FILES: usize = 8;
 /// With more changed paths than this, it is quicker to sync the whole file system.
 const SYNCED_SINGLY: usize = 64;
+/// A queue of reads takes tens of milliseconds to close, so it is only for more bytes than this, or for many files.
+const QUEUED_BYTES: u64 = 32 << 20;
 
 /// A folder on this machine.
 pub struct Folder {
@@ -40,7 +46,9 @@ pub struct Folder {
     /// The paths that have changed since the last sync. Once there are many, they are only listed if
     /// the file system can't be synced as a whole.
     dirty: BTreeSet<String>,
-    /// The last time that it was.
+    /// Whether it is on one of Linux's own file systems for disks, which can.
+    is_local: bool,
+    /// The last time that it was synced as a whole.
     synced: Option<Synced>,
     /// How many files have been proven.
     proofs: usize,
@@ -70,7 +78,8 @@ impl Folder {
         let open = || {
             let (given, path) = (without_way_back(path)?, path.canonicalize()?);
             let dir = Dir::open_ambient_dir(&path, cap_std::ambient_authority())?;
-            io::Result::Ok(Self { given, ..Self::at(path, Parents::beneath(dir.into())) })
+            let is_local = page_cache::is_on_local_disk(&dir.try_clone()?.into_std_file());
+            io::Result::Ok(Self { given, is_local, ..Self::at(path, Parents::beneath(dir.into())) })
         };
         open().map_err(cant("open the folder", path.display()))
     }
@@ -93,8 +102,20 @@ impl Folder {
     fn at(path: PathBuf, parents: Parents) -> Self {
         let (user, dirty) = (rustix::process::geteuid().as_raw(), BTreeSet::new());
         let (given, open) = (path.clone(), Vec::new());
-        let (synced, proofs, moves_by_copy) = Default::default();
-        Self { parents, path, given, user, open, dirty, synced, proofs, moves_by_copy, _lock: None }
+        let (is_local, synced, proofs, moves_by_copy) = Default::default();
+        Self {
+            parents,
+            path,
+            given,
+            user,
+            open,
+            dirty,
+            is_local,
+            synced,
+            proofs,
+            moves_by_copy,
+            _lock: None,
+        }
     }
 
     /// Its files are reached through a descriptor, but every verdict goes by its path.
@@ -114,9 +135,10 @@ impl Folder {
         &self.path
     }
 
-    /// The same folder, for another thread to read.
+    /// The same folder, for another thread. Each syncs only its own changes, and those that it adopts.
     pub fn reader(&self) -> Self {
-        Self::at(self.path.clone(), Parents::beneath(self.parents.top().clone()))
+        let parents = Parents::beneath(self.parents.top().clone());
+        Self { is_local: self.is_local, ..Self::at(self.path.clone(), parents) }
     }
 
     /// The files in it that any program has open.
@@ -246,6 +268,10 @@ impl Folder {
         if dirty.len() > SYNCED_SINGLY && self.sync_whole()? {
             return Ok(());
         }
+        for path in dirty.iter().filter(|_| dirty.len() > 2) {
+            // Otherwise each sync would wait for its own writes, and then for a commit of its own.
+            self.open_file(path, false).iter().for_each(page_cache::start_writing);
+        }
         for path in &dirty {
             match if_present(self.open_file(path, false)) {
                 Ok(file) => file.map_or(Ok(()), sync_one)?,
@@ -341,10 +367,37 @@ impl Disk for Folder {
         }
     }
 
-    fn adopt(&mut self, folder: &str) {
-        if self.dirty.len() <= SYNCED_SINGLY || self.synced.is_none() {
-            self.dirty.insert(folder.into());
+    fn hash_files(
+        &mut self,
+        files: &[ToHash],
+        advance: Advance,
+    ) -> Result<Vec<Option<Vec<PieceHash>>>> {
+        let bytes: u64 = files.iter().map(|file| file.size).sum();
+        let is_worth_it = files.len() > SYNCED_SINGLY || bytes > QUEUED_BYTES;
+        let Some(Ok(queue)) = (is_worth_it && self.is_local).then(ReadQueue::new) else {
+            return Ok(vec![None; files.len()]);
+        };
+        for file in files {
+            self.note_change(&file.path);
         }
+        self.sync_dirty().map_err(cant("sync", self.path.display()))?;
+        read_back::hash_files((&mut self.parents, queue), files, advance)
+    }
+
+    fn adopt(&mut self, path: &str) {
+        if self.dirty.len() <= SYNCED_SINGLY || !self.is_local {
+            self.dirty.insert(path.into());
+        }
+    }
+
+    fn write_past_cache(&mut self, path: &str, offset: u64, bytes: &[u8]) -> Result<()> {
+        if !self.is_local {
+            return self.change(path, Change::Write(offset, bytes));
+        }
+        self.note_change(path);
+        let written =
+            self.file(path, true).and_then(|it| writing::write_directly(it, offset, bytes));
+        written.map_err(cant("write", path))
     }
 
     fn change(&mut self, path: &str, change: Change) -> Result<()> {
@@ -373,7 +426,14 @@ impl Disk for Folder {
             let entries = Some(disk.f_favail).filter(|free| *free < disk.f_files);
             let known = self.moves_by_copy;
             let moves_by_copy = known.map_or_else(|| moves::take_copies(self.parents.top()), Ok)?;
-            io::Result::Ok(Room { free, cluster, entries, can_punch, moves_by_copy })
+            io::Result::Ok(Room {
+                free,
+                cluster,
+                entries,
+                can_punch,
+                moves_by_copy,
+                takes_any_name: self.is_local,
+            })
         };
         let room = probe().map_err(cant("find the free space of", self.path.display()))?;
         self.moves_by_copy = Some(room.moves_by_copy);

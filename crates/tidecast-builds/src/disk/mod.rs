@@ -6,15 +6,18 @@ mod folder;
 mod moves;
 mod operations;
 mod parents;
+mod queue;
+mod read_back;
 mod records;
 mod spare;
 pub mod users;
+mod writing;
 
 pub use copies::Uncopyable;
 pub use folder::Folder;
 pub use operations::{
-    Change, Disk, FileStat, GoOn, Marks, Proven, Room, Stat, Traces, User, Walk, is_folder,
-    read_stream, remove_all,
+    Advance, Change, Disk, FileStat, GoOn, Marks, PAGE, Proven, Room, Stat, ToHash, Traces, User,
+    Walk, is_folder, read_stream, remove_all,
 };
 pub use records::RECORD_MAGIC;
 pub use spare::{Spare, aside};

@@ -4,7 +4,10 @@ use std::collections::HashSet;
 use std::ops::Range;
 
 use crate::error::Result;
-use crate::manifest::{Entry, Manifest, join, parent};
+use crate::manifest::{Entry, Manifest, PieceHash, join, parent};
+
+/// What a disk asks of addresses, offsets and lengths before it lets bytes pass its cache.
+pub const PAGE: usize = 4096;
 
 /// A folder. Paths start at its top, which is the empty path, and their last name is never followed.
 pub trait Disk {
@@ -20,10 +23,24 @@ pub trait Disk {
     fn read(&mut self, path: &str, offset: u64, buffer: &mut [u8]) -> Result<()>;
     /// Syncs a file, and opens it to be read from the disk itself. It is `None` if it can't be opened.
     fn prove(&mut self, path: &str) -> Result<Option<Proven>>;
-    /// Has the next sync cover this folder, whoever changed it.
-    fn adopt(&mut self, folder: &str);
+    /// Does as [`Self::prove`] for many files at once, and hashes their pieces, if the disk has a quicker way for that.
+    /// A file has `None` if it must be proven by itself. It calls `advance` with the bytes that it has read.
+    fn hash_files(
+        &mut self,
+        files: &[ToHash],
+        _advance: Advance,
+    ) -> Result<Vec<Option<Vec<PieceHash>>>> {
+        Ok(vec![None; files.len()])
+    }
+    /// Has the next sync cover this file or folder, whoever changed it.
+    fn adopt(&mut self, path: &str);
     /// A power cut may undo a change until [`Self::sync`] has returned.
     fn change(&mut self, path: &str, change: Change) -> Result<()>;
+    /// [`Change::Write`] of bytes that will not be read soon, and that start on a page both in memory and in the file.
+    /// It may wait for the disk, and so spare the processor a copy.
+    fn write_past_cache(&mut self, path: &str, offset: u64, bytes: &[u8]) -> Result<()> {
+        self.change(path, Change::Write(offset, bytes))
+    }
     /// [`Change::MoveTo`]. A disk on which that takes long asks now and then whether to `go_on`, and fails if not.
     fn move_to(&mut self, path: &str, to: &str, _go_on: GoOn) -> Result<()> {
         self.change(path, Change::MoveTo(to))
@@ -55,6 +72,17 @@ pub struct Traces {
 
 /// Says whether something that takes long should go on.
 pub type GoOn<'a> = &'a mut dyn FnMut() -> bool;
+
+/// Takes a count of bytes that are done, and fails if the work should end.
+pub type Advance<'a> = &'a mut dyn FnMut(u64) -> Result<()>;
+
+/// A regular file.
+pub struct ToHash {
+    /// Its path.
+    pub path: String,
+    /// Its length.
+    pub size: u64,
+}
 
 /// Fills a buffer from an offset in a file, and returns whether it could.
 pub type Proven = Box<dyn FnMut(u64, &mut [u8]) -> bool>;
@@ -143,6 +171,8 @@ pub struct Room {
     pub can_punch: bool,
     /// Whether a file needs room for a copy while it leaves the work folder.
     pub moves_by_copy: bool,
+    /// Whether it is known to take any name that a build may have.
+    pub takes_any_name: bool,
 }
 
 /// A program that has a file open.

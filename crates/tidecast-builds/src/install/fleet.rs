@@ -3,6 +3,7 @@
 
 use std::ops::Range;
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError};
 use std::thread;
 use std::time::{Duration, Instant};
@@ -17,9 +18,11 @@ use tidecast_wire::product::{Lineage, Product};
 
 use super::control::InstallControl;
 use super::ranges::RangeSink;
+use super::unpacking::UnpackingSink;
+use crate::disk::Folder;
 use crate::error::{Error, Result, cant, require};
 use crate::index::{Index, Part};
-use crate::update::{Replaced, Source, Stage, is_withheld};
+use crate::update::{Replaced, Source, Stage, Unpacker, WORTH_A_CHANNEL, is_withheld};
 
 /// How often a wait for bytes looks whether they have come.
 const POLL: Duration = Duration::from_millis(20);
@@ -29,8 +32,6 @@ const REMINDER: Duration = Duration::from_secs(2);
 const UNKNOWN_GRACE: Duration = Duration::from_secs(2);
 /// In units of that. The application must hear from a download every 10 s.
 const LONGEST_REST: u32 = 4;
-/// A shorter title is over by unicast before a channel could be joined.
-const WORTH_A_CHANNEL: u64 = 256 << 10;
 
 pub struct Fleet<'a> {
     pub options: Options,
@@ -50,7 +51,8 @@ pub struct Fleet<'a> {
 }
 
 pub struct Arriving {
-    transfer: Transfer<FileSink>,
+    transfer: Transfer<()>,
+    /// These have nothing if the title is not stored.
     reader: ProvenReader,
     path: String,
 }
@@ -125,17 +127,19 @@ impl Fleet<'_> {
         if self.outwaits_expiry { download.outwaiting_expiry() } else { download }
     }
 
-    fn spawn_part<S>(&self, part: &Part, sink: S, multicast: bool) -> Result<Transfer<S>>
-    where
-        S: Sink + Send + 'static,
-    {
+    fn spawn_part<S: Send + 'static>(
+        &self,
+        part: &Part,
+        multicast: bool,
+        job: impl Job<S>,
+    ) -> Result<Transfer<S>> {
         let download = self.download(part.name(), multicast).expect_hash(part.object);
         let need = match &self.full {
             Some(full) if full.owner != part.owner => Need::Foreign,
             Some(full) if full.object != part.object => Need::Own,
             _ => Need::Essential,
         };
-        self.spawn(download, need, filling(sink))
+        self.spawn(download, need, job)
     }
 
     fn spawn<S: Send + 'static>(
@@ -188,8 +192,18 @@ impl Source for Fleet<'_> {
         let sink =
             FileSink::in_own_folder(self.folder.join(path)).map_err(cant("download to", path))?;
         let multicast = self.options.multicast && part.length >= WORTH_A_CHANNEL;
-        let (reader, transfer) = (sink.reader(), self.spawn_part(part, sink, multicast)?);
+        let (reader, transfer) = (sink.reader(), self.spawn_part(part, multicast, closing(sink))?);
         self.arriving = Some(Arriving { transfer, reader, path: path.into() });
+        Ok(())
+    }
+
+    fn unpack(&mut self, unpacker: Arc<Unpacker>) -> Result<()> {
+        self.stop();
+        let multicast = self.options.multicast && unpacker.part().length >= WORTH_A_CHANNEL;
+        let sink = UnpackingSink::new(unpacker.clone(), Folder::open(&self.folder)?, multicast)?;
+        let transfer = self.spawn_part(unpacker.part(), multicast, closing(sink))?;
+        let (reader, path) = Default::default();
+        self.arriving = Some(Arriving { transfer, reader, path });
         Ok(())
     }
 
@@ -209,7 +223,7 @@ impl Source for Fleet<'_> {
     }
 
     fn fetch(&mut self, part: &Part, ranges: &[Range<u64>]) -> Result<Vec<Vec<u8>>> {
-        let mut transfer = self.spawn_part(part, RangeSink::new(ranges), false)?;
+        let mut transfer = self.spawn_part(part, false, filling(RangeSink::new(ranges)))?;
         let all = self.collect(&mut transfer)?.bytes;
         all.iter().zip(ranges).try_for_each(|(bytes, range)| check_length(bytes.len(), range))?;
         Ok(all)
@@ -317,6 +331,12 @@ impl<S> Drop for Transfer<S> {
 fn filling<S: Sink + Send + 'static>(mut sink: S) -> impl Job<S> {
     move |download: Download, events: &mut dyn FnMut(Event)| {
         download.run(&mut sink, events).map(|_| sink)
+    }
+}
+
+fn closing(mut sink: impl Sink + Send + 'static) -> impl Job<()> {
+    move |download: Download, events: &mut dyn FnMut(Event)| {
+        download.run(&mut sink, events).map(drop)
     }
 }
 

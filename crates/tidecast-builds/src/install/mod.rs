@@ -3,6 +3,7 @@
 mod control;
 mod fleet;
 mod ranges;
+mod unpacking;
 
 use std::path::{Path, PathBuf};
 use std::time::Instant;

@@ -105,13 +105,20 @@ impl Budget {
 
     /// When to free old bytes. It fails if the disk is too small even so.
     pub fn schedule(&self, has_begun: bool) -> Result<Schedule> {
-        let (spare, own_entries) = if has_begun { (0, 0) } else { (self.spare, OWN_ENTRIES) };
-        let (reserve, Room { free, entries, .. }) = (self.reserve + spare, self.room);
-        let lacking = entries.map_or(0, |free| (self.entries + own_entries).saturating_sub(free));
+        let reserve = self.reserve + if has_begun { 0 } else { self.spare };
+        let free = self.room.free;
         let schedule = self.demand.schedule(self.allowance.min(free.saturating_sub(reserve)));
+        self.check_fits(schedule.peak, has_begun).map(|()| schedule)
+    }
+
+    /// Fails unless the disk has room for the reserve and so many bytes more.
+    pub fn check_fits(&self, bytes: u64, has_begun: bool) -> Result<()> {
+        let (spare, own_entries) = if has_begun { (0, 0) } else { (self.spare, OWN_ENTRIES) };
+        let Room { free, entries, .. } = self.room;
+        let lacking = entries.map_or(0, |free| (self.entries + own_entries).saturating_sub(free));
         let spent = if has_begun { self.spent } else { 0 };
-        match (schedule.peak + reserve - spent).saturating_sub(free) {
-            0 if lacking == 0 => Ok(schedule),
+        match (bytes + self.reserve + spare - spent).saturating_sub(free) {
+            0 if lacking == 0 => Ok(()),
             0 => {
                 let why = format!("the disk needs {lacking} more inodes");
                 Err(cant("add files to", ".")(io::Error::new(io::ErrorKind::StorageFull, why)))

@@ -40,19 +40,9 @@ impl Commit<'_, '_> {
             true => self.survey.old(site, file.path),
             false => self.work.staged(file),
         };
-        for file in wrong().filter(|entry| entry.kind.is_file()) {
-            let path = finished(self.site, file);
-            if unread::read_back(self.site, (self.target, self.survey), (file, &path))? {
-                continue;
-            }
-            let found = match self.site.disk.stat(&path)? {
-                Some(Stat::File(found)) => Some(self.site.fresh_hashes(&path, found)?),
-                _ => None,
-            };
-            if found.as_deref() != Some(&self.target.hashes()[file.piece_numbers()]) {
-                return Err(Error::Changed(file.path.into()));
-            }
-        }
+        let files = wrong().filter(|entry| entry.kind.is_file());
+        let places = Vec::from_iter(files.map(|file| (file, finished(self.site, file))));
+        self.read_back(places)?;
         for folder in self.survey.dropped.iter().rev() {
             // It stays if the player has something in it, or mounted on it.
             let _harms_no_build = self.site.disk.change(folder, Change::RemoveIfEmpty);
@@ -71,6 +61,27 @@ impl Commit<'_, '_> {
             }
         }
         set_modes(self.site, self.target, self.survey)
+    }
+
+    /// Fails unless the disk has each file's bytes at the path beside it.
+    fn read_back(&mut self, places: Vec<(Entry, String)>) -> Result<()> {
+        let (mut files, mut found) = (Vec::new(), Vec::new());
+        for (file, path) in places {
+            if unread::read_back(self.site, (self.target, self.survey), (file, &path))? {
+                continue;
+            }
+            let Some(Stat::File(stat)) = self.site.disk.stat(&path)? else {
+                return Err(Error::Changed(file.path.into()));
+            };
+            files.push(file);
+            found.push((path, stat));
+        }
+        for (file, hashes) in files.iter().zip(self.site.fresh_hashes_of_all(&found)?) {
+            if *hashes != self.target.hashes()[file.piece_numbers()] {
+                return Err(Error::Changed(file.path.into()));
+            }
+        }
+        Ok(())
     }
 
     /// Brings a file's pieces together in the old file or the staged one.

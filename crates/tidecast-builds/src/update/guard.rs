@@ -2,9 +2,9 @@
 
 use super::quick::Glance;
 use super::spelling::Spelling;
-use crate::disk::{Change, Disk, GoOn, Proven, Room, Spare, Stat, Traces, User};
+use crate::disk::{Advance, Change, Disk, GoOn, Proven, Room, Spare, Stat, ToHash, Traces, User};
 use crate::error::Result;
-use crate::manifest::{Manifest, WORK};
+use crate::manifest::{Manifest, PieceHash, WORK};
 
 pub struct Guard<'a> {
     disk: &'a mut dyn Disk,
@@ -62,6 +62,16 @@ impl Disk for Guard<'_> {
         self.disk.prove(&self.spelling.of(path))
     }
 
+    fn hash_files(
+        &mut self,
+        files: &[ToHash],
+        advance: Advance,
+    ) -> Result<Vec<Option<Vec<PieceHash>>>> {
+        let spelled =
+            files.iter().map(|it| ToHash { path: self.spelling.of(&it.path).into(), ..*it });
+        self.disk.hash_files(&Vec::from_iter(spelled), advance)
+    }
+
     fn adopt(&mut self, folder: &str) {
         self.disk.adopt(&self.spelling.of(folder));
     }
@@ -80,6 +90,11 @@ impl Disk for Guard<'_> {
         };
         assert!(harmed.is_none_or(is_in_work), "{harmed:?} was not claimed");
         self.disk.change(spelled, change)
+    }
+
+    fn write_past_cache(&mut self, path: &str, offset: u64, bytes: &[u8]) -> Result<()> {
+        assert!(is_in_work(path), "{path:?} was not claimed");
+        self.disk.write_past_cache(path, offset, bytes)
     }
 
     fn move_to(&mut self, path: &str, to: &str, go_on: GoOn) -> Result<()> {

@@ -28,9 +28,11 @@ mod supply;
 mod survey;
 mod transaction;
 mod unread;
+mod unpack;
 mod work;
 
 use std::collections::HashMap;
+use std::slice;
 use std::sync::Arc;
 
 use identity::Identity;
@@ -50,6 +52,7 @@ use survey::Survey;
 use tidecast_console::{Name, Refusal};
 use tidecast_wire::product::Product;
 use transaction::Transaction;
+pub use unpack::Unpacker;
 pub(crate) use work::JOURNAL;
 use work::{TAKEN, Work};
 
@@ -60,6 +63,8 @@ use crate::manifest::{BuildId, Manifest, WORK};
 
 /// How often files that changed during an update are mended before it gives up.
 const MAX_REPAIRS: usize = 3;
+/// A shorter title is over by unicast before a channel could be joined.
+pub(crate) const WORTH_A_CHANNEL: u64 = 256 << 10;
 /// An update that is refused keeps its downloads for the next try only if they are longer than this.
 const WORTH_KEEPING: u64 = 64 << 20;
 
@@ -357,7 +362,6 @@ impl<'a> Update<'a> {
 
     /// Takes these patches. With none, it keeps the pieces that the folder has in their places.
     fn travel(&mut self, patches: &[Patch]) -> Result<()> {
-        let mut route = Route::new(self.journal.base.clone(), self.work.clone());
         let is_first = !self.journal.notes.is_binding && !self.has_anything()?;
         let titles =
             if is_first || !patches.is_empty() { self.titles(patches) } else { Vec::new() };
@@ -369,11 +373,52 @@ impl<'a> Update<'a> {
         if self.journal.base.id() != self.index.build || self.journal.notes.is_binding || is_first {
             self.work.remove_others(&mut self.site.disk)?;
         }
-        if !titles.is_empty() {
-            self.work.make(&mut self.site.disk)?;
-            self.check_room(&titles, is_first)?;
+        let route = Route::new(self.journal.base.clone(), self.work.clone());
+        if titles.is_empty() {
+            return Transaction::new(&mut self.site, &mut self.journal, route, &self.index.full)
+                .run();
         }
-        for (id, part) in &titles {
+        self.work.make(&mut self.site.disk)?;
+        if let [(id, part)] = &titles[..]
+            && !self.work.stores(&mut self.site.disk, part)?
+            && self.travel_unpacking(route, (*id, part), patches.first())?
+        {
+            return Ok(());
+        }
+        self.check_room(&titles, is_first)?;
+        self.travel_storing(&titles, patches)
+    }
+
+    /// Takes one title, and does not store it. Returns `false` if there is no room for that.
+    fn travel_unpacking(
+        &mut self,
+        mut route: Route,
+        (id, part): (BuildId, &Part),
+        patch: Option<&Patch>,
+    ) -> Result<bool> {
+        self.arriving = patch.cloned();
+        let end = if part.length < WORTH_A_CHANNEL { part.length } else { part.frames_at };
+        let mut head = self.site.source.fetch(part, slice::from_ref(&(0..end)))?.swap_remove(0);
+        let arrived = head.split_off(part.frames_at as usize);
+        let head = part.open(0, head);
+        let (manifest, table) = head.split_at(part.table_at as usize);
+        let build = decode_manifest(manifest, patch.map(|_| &*route.base), id)?;
+        route.add((id, build.into()), part, table)?;
+        drop(head);
+        self.aim_at(route.end().clone());
+        let mut transaction =
+            Transaction::new(&mut self.site, &mut self.journal, route, &self.index.full);
+        if !transaction.unpack_route(&arrived)? {
+            return Ok(false);
+        }
+        self.arriving = None;
+        transaction.run().map(|()| true)
+    }
+
+    /// Stores all of these titles before the old build loses a byte.
+    fn travel_storing(&mut self, titles: &[(BuildId, Part)], patches: &[Patch]) -> Result<()> {
+        let mut route = Route::new(self.journal.base.clone(), self.work.clone());
+        for (id, part) in titles {
             if !route.legs.is_empty() {
                 self.site.source.finish()?;
             }
@@ -384,15 +429,11 @@ impl<'a> Update<'a> {
             let table = read(self.site.source, part, part.table_at..part.frames_at)?;
             route.add((*id, build.into()), part, &table)?;
         }
-        if !titles.is_empty() {
-            self.aim_at(route.end().clone());
-        }
+        self.aim_at(route.end().clone());
         let mut transaction =
             Transaction::new(&mut self.site, &mut self.journal, route, &self.index.full);
-        if !titles.is_empty() {
-            transaction.stage_while_downloading()?;
-            self.arriving = None;
-        }
+        transaction.stage_while_downloading()?;
+        self.arriving = None;
         transaction.run()
     }
 
@@ -473,8 +514,7 @@ impl<'a> Update<'a> {
             | Error::Barred(_)
             | Error::DiskFull { .. }
             | Error::UnfitDisk { .. } => {
-                let downloaded: u64 = self.work.downloads(disk)?.iter().map(|it| it.1).sum();
-                downloaded <= WORTH_KEEPING && !self.work.is_preload(disk)?
+                !self.work.holds_more_than(disk, WORTH_KEEPING)? && !self.work.is_preload(disk)?
             }
             _ => false,
         };

@@ -10,7 +10,7 @@ use crate::error::{Error, Result};
 use crate::manifest::{Entry, Kind, Manifest, join, name_of};
 
 /// Fails if the disk can't hold a new link, name or mode, as exFAT can't. Each file system has rules of its
-/// own, so every name is tried.
+/// own, so every name is tried unless it is known to have none.
 pub fn check_disk_holds<'m>(
     site: &mut Site,
     (target, survey): (&'m Manifest, &Survey),
@@ -24,9 +24,9 @@ pub fn check_disk_holds<'m>(
     remove_all(&mut site.disk, &folder)?;
     site.disk.change(&folder, Change::MakeFolder)?;
     site.disk.change(&file, Change::Resize(0))?;
-    let mut names = HashSet::new();
+    let (mut names, is_in_doubt) = (HashSet::new(), !site.disk.room()?.takes_any_name);
     let added = target.entries().filter(|entry| survey.standing[entry.number] == Standing::Absent);
-    for entry in added.filter(|entry| names.insert(name_of(entry.path))) {
+    for entry in added.filter(|entry| is_in_doubt && names.insert(name_of(entry.path))) {
         site.advance(0)?;
         let named = join(&folder, name_of(entry.path));
         site.disk.change(&file, Change::MoveTo(&named)).map_err(|it| unfit(entry.path, it))?;

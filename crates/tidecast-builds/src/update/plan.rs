@@ -44,23 +44,25 @@ pub fn find_staged(
         let (mut is_staged, mut numbers) =
             (vec![false; build.hashes().len()], work.staged_numbers(&mut site.disk)?);
         numbers.retain(|number| *number < build.entries().len());
-        site.enter(Stage::Checking, numbers.iter().map(|it| build.entry(*it).kind.size()).sum());
+        numbers.sort_unstable();
+        let (mut files, mut found) = (Vec::new(), Vec::new());
         for file in numbers.into_iter().map(|number| build.entry(number)) {
-            // A move that was cut short may have given it a name in the game, where it may be a save by now.
-            let found = site.disk.stat(&work.staged(file))?;
-            if matches!(found, Some(Stat::File(it)) if it.is_shared) {
-                remove_all(&mut site.disk, &work.staged(file))?;
-            }
-            let length = if let Some(Stat::File(it)) = found { it.size } else { 0 };
-            let (mut staged, mut worn_at) = (site.disk.prove(&work.staged(file))?, None);
-            for piece in file.pieces() {
-                let found = site.hash_at(&mut staged, piece.offset, piece.len)?;
-                is_staged[piece.number] = found == build.hashes()[piece.number];
-                if found == UNREADABLE && staged.is_some() && piece.end() <= length {
-                    worn_at = Some(piece.offset);
+            match site.disk.stat(&work.staged(file))? {
+                Some(Stat::File(stat)) if !stat.is_shared && stat.size <= file.kind.size() => {
+                    files.push(file);
+                    found.push((work.staged(file), stat));
                 }
+                // A move that was cut short may have given it a name in the game, where it may be a save by now.
+                _ => remove_all(&mut site.disk, &work.staged(file))?,
             }
-            drop(staged);
+        }
+        site.enter(Stage::Checking, found.iter().map(|(_, stat)| stat.size).sum());
+        for (file, hashes) in files.into_iter().zip(site.fresh_hashes_of_all(&found)?) {
+            let mut worn_at = None;
+            for (piece, hash) in file.pieces().zip(hashes.iter()) {
+                is_staged[piece.number] = *hash == build.hashes()[piece.number];
+                worn_at = (*hash == UNREADABLE).then_some(piece.offset).or(worn_at);
+            }
             if let Some(offset) = worn_at {
                 stage_elsewhere(site, (&work, file), offset, &mut is_staged)?;
             }

@@ -142,7 +142,7 @@ impl Route {
         (leg, build): (usize, &Manifest),
         (recipe, packed): (&Recipe, &[u8]),
         buffers: &'b mut Buffers,
-    ) -> Result<&'b [u8]> {
+    ) -> Result<&'b mut [u8]> {
         recipe.follow(packed, build, buffers, |offset, mut buffer| {
             for span in self.trace(leg, offset..offset + buffer.len() as u64) {
                 let length = (span.range.end - span.range.start) as usize;

@@ -10,7 +10,7 @@ use super::journal::Journal;
 use super::quick::{Glance, Stamps};
 use super::record::Stamp;
 use super::source::{Source, Stage};
-use crate::disk::{Change, Disk, FileStat, Proven, Stat};
+use crate::disk::{Change, Disk, FileStat, Proven, Stat, ToHash};
 use crate::error::Result;
 use crate::manifest::{BuildId, PIECE, PieceHash, hash_piece};
 
@@ -163,6 +163,26 @@ impl<'a> Site<'a> {
         let hashes = hashes.collect::<Result<Hashes>>()?;
         self.seen.insert(self.key(path), (found.stamp, hashes.clone()));
         Ok(hashes)
+    }
+
+    /// [`Self::fresh_hashes`] of many files, which is far quicker than one at a time.
+    pub fn fresh_hashes_of_all(&mut self, files: &[(String, FileStat)]) -> Result<Vec<Hashes>> {
+        let list =
+            files.iter().map(|(path, found)| ToHash { path: path.clone(), size: found.size });
+        let (source, (stage, done, total)) = (&mut *self.source, &mut self.progress);
+        let mut advance = |bytes| {
+            *done = u64::min(*done + bytes, *total);
+            source.report(*stage, *done, *total)
+        };
+        let quick = self.disk.hash_files(&Vec::from_iter(list), &mut advance)?;
+        let each = |((path, found), hashes): (&(String, FileStat), Option<Vec<PieceHash>>)| {
+            let Some(hashes) = hashes.map(Hashes::from) else {
+                return self.fresh_hashes(path, *found);
+            };
+            self.seen.insert(self.key(path), (found.stamp, hashes.clone()));
+            Ok(hashes)
+        };
+        files.iter().zip(quick).map(each).collect()
     }
 
     pub fn hash_at(&mut self, file: &mut Option<Proven>, at: u64, len: usize) -> Result<PieceHash> {

@@ -1,11 +1,13 @@
 //! All that an update asks of the network and tells its application.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use minicbor::{Decode, Encode};
 use tidecast_wire::ids::Name;
 use tidecast_wire::product::Lineage;
 
+use super::Unpacker;
 use crate::error::Result;
 use crate::index::{Index, Part};
 
@@ -13,9 +15,11 @@ use crate::index::{Index, Part};
 pub trait Source {
     /// Starts or resumes the download of `part` to a file at `path` in the folder, in the background.
     fn start(&mut self, part: &Part, path: &str) -> Result<()>;
+    /// The same, but it stores nothing. It gives `unpacker` the bytes that it lacks, and can't be read.
+    fn unpack(&mut self, unpacker: Arc<Unpacker>) -> Result<()>;
     /// Waits for some bytes of that download.
     fn read(&mut self, range: Range<u64>) -> Result<Vec<u8>>;
-    /// Waits until its file is whole and durable. It can still be read.
+    /// Waits until its file is whole and durable, or its unpacker lacks nothing. A file can still be read.
     fn finish(&mut self) -> Result<()>;
     /// Ends it, if there is one, and closes its files.
     fn stop(&mut self);

@@ -9,9 +9,9 @@ use super::source::{Stage, fetch_one};
 use super::work::Work;
 use crate::compression::compress;
 use crate::disk::{Change, Disk, remove_all};
-use crate::error::{Result, malformed};
+use crate::error::{Error, Result, malformed};
 use crate::index::Part;
-use crate::manifest::{Manifest, hash_piece};
+use crate::manifest::{Manifest, Piece, hash_piece};
 use crate::pack::{Buffers, Copy, Extent, Frame, Recipe, Table};
 
 /// How many bytes of single frames are fetched into memory at once.
@@ -21,7 +21,7 @@ const FETCH_BYTES: u64 = 32 << 20;
 pub struct Title {
     pub part: Part,
     pub table: Table,
-    work: Work,
+    pub work: Work,
     /// The starts of the frames that have files of their own. The others are in the download.
     single: HashSet<u64>,
     /// Every frame, if the title only [copies](Self::of_copies).
@@ -29,11 +29,14 @@ pub struct Title {
 }
 
 /// The frames that give a wanted piece.
+#[derive(Clone)]
 pub struct Needs {
     /// The numbers of those pieces, sorted by their hashes.
     wanted: Vec<u32>,
     /// Where each is in the title.
     pub places: Vec<Range<u64>>,
+    /// Where each one's recipe is in the table.
+    pub entries: Vec<usize>,
     /// The room that each one's pieces take.
     pub costs: Vec<u64>,
 }
@@ -43,13 +46,14 @@ impl Needs {
         let mut wanted =
             Vec::from_iter((0..build.hashes().len() as u32).filter(|it| is_wanted(*it as usize)));
         wanted.sort_unstable_by_key(|number| (&build.hashes()[*number as usize], *number));
-        let mut needs = Self { wanted, places: Vec::new(), costs: Vec::new() };
+        let mut needs = Self { wanted, places: Vec::new(), entries: Vec::new(), costs: Vec::new() };
         for frame in table.frames() {
             let given = frame.recipe.piece_numbers().flat_map(|it| needs.twins(build, it));
             let room = given.map(|it| (build.piece(it).len as u64).next_multiple_of(DISK_BLOCK));
             if let cost @ 1.. = room.sum::<u64>() {
                 needs.costs.push(cost);
                 needs.places.push(frame.at);
+                needs.entries.push(frame.entry);
             }
         }
         needs
@@ -108,24 +112,25 @@ impl Title {
         Ok(Self { empty_frame: Some(frame), ..Self::new(self.part.clone(), table, &self.work) })
     }
 
-    /// Stores the frames of the full title that give the wanted pieces, and checks that they do.
-    pub fn fetch(
-        site: &mut Site,
-        (full, build, work): (&Part, &Manifest, &Work),
-        is_wanted: impl Fn(usize) -> bool,
-    ) -> Result<(Self, Needs)> {
+    /// The full title of `build`, of which only the table is fetched.
+    pub fn full(site: &mut Site, full: &Part, build: &Manifest, work: &Work) -> Result<Self> {
         let table = fetch_one(site.source, full, full.table_at..full.frames_at)?;
         let table = Table::decode(&table, full.frames_at..full.length, 0, build)?;
-        let needs = Needs::new(&table, build, is_wanted);
-        let (mut title, download) = (Self::new(full.clone(), table, work), work.download(full));
+        Ok(Self::new(full.clone(), table, work))
+    }
+
+    /// Stores the needed frames of a full title, and checks that they give their pieces.
+    pub fn store(&mut self, site: &mut Site, build: &Manifest, needs: &Needs) -> Result<()> {
+        let (full, work) = (&self.part.clone(), &self.work.clone());
+        let download = work.download(full);
         for frame in &needs.places {
-            title.single.extend(site.disk.stat(&work.frame(frame.start))?.map(|_| frame.start));
+            self.single.extend(site.disk.stat(&work.frame(frame.start))?.map(|_| frame.start));
         }
         let (mut lacking, buffers) = (Vec::new(), &mut Buffers::default());
         site.enter(Stage::Checking, 0);
-        for frame in needs.frames(&title.table) {
+        for frame in needs.frames(&self.table) {
             site.advance(0)?;
-            lacking.extend(title.check(site, build, &frame, buffers).is_err().then_some(frame.at));
+            lacking.extend(self.check(site, build, &frame, buffers).is_err().then_some(frame.at));
         }
         let bytes: u64 = lacking.iter().map(|frame| frame.end - frame.start).sum();
         let was_whole = site.disk.stat(&download)?.is_some();
@@ -138,16 +143,16 @@ impl Title {
             check_download_fits(&mut site.disk, rest, room)?;
             site.source.start(full, &download).and_then(|()| site.source.finish())?;
             site.source.stop();
-            title.single.clear();
+            self.single.clear();
         } else {
             check_download_fits(&mut site.disk, bytes, room)?;
-            title.fetch_singly(site, &lacking)?;
+            self.fetch_singly(site, &lacking)?;
         }
         let is_new = |it: &Frame| lacking.binary_search_by_key(&it.at.start, |at| at.start).is_ok();
-        for frame in needs.frames(&title.table).filter(is_new) {
-            site.advance(0).and_then(|()| title.check(site, build, &frame, buffers))?;
+        for frame in needs.frames(&self.table).filter(is_new) {
+            site.advance(0).and_then(|()| self.check(site, build, &frame, buffers))?;
         }
-        Ok((title, needs))
+        Ok(())
     }
 
     /// The plain bytes of a frame.
@@ -202,13 +207,13 @@ impl Title {
         let packed = self.frame(&mut site.disk, frame.at.clone())?;
         let output = frame.recipe.follow(&packed, build, buffers, |_, _| {})?;
         let wrong = pieces_of(build, &frame.recipe, output).find(|(_, bytes)| bytes.is_none());
-        match wrong.map(|(number, _)| build.piece(number).file.path) {
-            Some(path) => {
-                Err(malformed(format!("its bytes for {path:?} don't match its manifest")))
-            }
-            None => Ok(()),
-        }
+        wrong.map_or(Ok(()), |(number, _)| Err(wrong_bytes(build.piece(number))))
     }
+}
+
+/// A full title reads nothing of the folder, so only its publisher can be to blame for this.
+pub fn wrong_bytes(piece: Piece) -> Error {
+    malformed(format!("its bytes for {:?} don't match its manifest", piece.file.path))
 }
 
 /// Plain bytes of a title, from its download at this path.

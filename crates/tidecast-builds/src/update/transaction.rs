@@ -2,9 +2,11 @@
 //!
 //! Invariants:
 //! - A piece counts as present only by its hash.
-//! - The old build is whole until every frame is stored and checked, the room is there, and the way has
+//! - The old build is whole until every frame is unpacked, or stored and checked, the room is there, and the way has
 //!   been [cleared](clear).
 //! - Bytes are freed only once every piece that is made from them is durable.
+
+use std::sync::Arc;
 
 use super::budget::Budget;
 use super::claim::KEPT_WHOLE_UP_TO;
@@ -13,13 +15,14 @@ use super::commit::{Commit, set_modes};
 use super::journal::Journal;
 use super::obstacles::check_disk_holds;
 use super::plan::{Batch, Staged, batches, find_staged, forecast};
-use super::room::batch;
+use super::room::{batch, bytes_of};
 use super::route::Route;
 use super::site::Site;
 use super::source::{Stage, read};
-use super::supply::{Title, pieces_of};
+use super::supply::{Needs, Title, pieces_of};
 use super::survey::{Standing, Survey};
 use super::unread;
+use super::unpack::{OldBuild, Stager, Unpacker};
 use crate::disk::{Change, Disk};
 use crate::error::{Error, Result};
 use crate::index::Part;
@@ -41,6 +44,7 @@ pub struct Transaction<'a, 's> {
     is_resumed: bool,
     /// It is empty while that is not known.
     staged: Staged,
+    has_tried_names: bool,
     buffers: Buffers,
 }
 
@@ -53,8 +57,7 @@ impl<'a, 's> Transaction<'a, 's> {
         full: &'a Part,
     ) -> Self {
         journal.notes.route = route.legs.iter().map(|it| (it.id, it.title.part.clone())).collect();
-        let (staged, buffers) = Default::default();
-        Self { site, journal, route, full: Some(full), is_resumed: false, staged, buffers }
+        Self::along(site, journal, route, Some(full))
     }
 
     /// The one that a binding journal stands for.
@@ -63,9 +66,32 @@ impl<'a, 's> Transaction<'a, 's> {
         journal: &'a mut Journal,
         full: Option<&'a Part>,
     ) -> Self {
-        let (route, (staged, buffers)) =
-            (Route::stored(&mut site.disk, journal), Default::default());
-        Self { site, journal, is_resumed: !route.legs.is_empty(), route, full, staged, buffers }
+        let route = Route::stored(&mut site.disk, journal);
+        Self { is_resumed: !route.legs.is_empty(), ..Self::along(site, journal, route, full) }
+    }
+
+    fn along(
+        site: &'a mut Site<'s>,
+        journal: &'a mut Journal,
+        route: Route,
+        full: Option<&'a Part>,
+    ) -> Self {
+        let (staged, has_tried_names, buffers) = Default::default();
+        Self { site, journal, route, full, is_resumed: false, staged, has_tried_names, buffers }
+    }
+
+    /// Stages all that a route of one title gives, as that arrives. `arrived` are the first bytes of its frames.
+    /// Returns `false` if there is no room for that beside the old build, so that the title must be stored.
+    pub fn unpack_route(&mut self, arrived: &[u8]) -> Result<bool> {
+        let [leg] = &self.route.legs[..] else { panic!("a chain of patches must be stored") };
+        let title = leg.title.clone();
+        let survey = Survey::take(self.site, self.journal, Stage::Checking)?;
+        self.find_staged()?;
+        let is_unpacked = self.unpack(&survey, &title, arrived)?;
+        if is_unpacked {
+            self.route.legs.clear();
+        }
+        Ok(is_unpacked)
     }
 
     /// Stages what it can without harm to the old build while the last title arrives, and waits for the rest.
@@ -145,13 +171,83 @@ impl<'a, 's> Transaction<'a, 's> {
     }
 
     fn prepare(&mut self, survey: &Survey) -> Result<()> {
-        if self.staged.is_empty() {
+        self.try_names(survey).and_then(|()| self.find_staged())
+    }
+
+    fn try_names(&mut self, survey: &Survey) -> Result<()> {
+        if !self.has_tried_names {
             self.route.work.make(&mut self.site.disk)?;
             check_disk_holds(self.site, (&self.journal.target, survey), &self.route.work)?;
+            self.has_tried_names = true;
+        }
+        Ok(())
+    }
+
+    fn find_staged(&mut self) -> Result<()> {
+        if self.staged.is_empty() {
+            self.route.work.make(&mut self.site.disk)?;
             self.staged =
                 find_staged(self.site, &self.route, &self.journal.target, self.is_resumed)?;
         }
         Ok(())
+    }
+
+    /// Stages the missing pieces that a title gives, as it arrives. Returns `false` if it must be stored instead.
+    fn unpack(&mut self, survey: &Survey, title: &Arc<Title>, arrived: &[u8]) -> Result<bool> {
+        let Some(stager) = self.plan_unpacking(survey, title)? else { return Ok(false) };
+        let unpacker = Arc::new(Unpacker::new(&mut self.site.disk, stager)?);
+        let outcome = self.feed(survey, &unpacker, arrived);
+        self.site.source.stop();
+        let is_staged = self.staged.last_mut().expect("it has the target");
+        unpacker.staged().into_iter().for_each(|piece| is_staged[piece] = true);
+        match outcome {
+            // Another program has taken the room. A new plan says how much is needed, or does with less.
+            Err(error) if error.is_disk_full() => {
+                self.plan_unpacking(survey, title)?.map_or(Ok(false), |_| Err(error))
+            }
+            Err(error) => Err(error),
+            Ok(()) => {
+                unpacker.save(&mut self.site.disk)?;
+                self.route.work.remove_unpacking(&mut self.site.disk, &title.part).map(|()| true)
+            }
+        }
+    }
+
+    fn feed(&mut self, survey: &Survey, unpacker: &Arc<Unpacker>, arrived: &[u8]) -> Result<()> {
+        unpacker.take(&mut self.site.disk, unpacker.part().frames_at, arrived)?;
+        if unpacker.lacking().is_empty() {
+            return Ok(());
+        }
+        self.site.source.unpack(unpacker.clone())?;
+        self.try_names(survey)?;
+        self.site.source.finish()
+    }
+
+    /// It is `None` if old bytes may have to make way for the new, which they can only once all has arrived.
+    fn plan_unpacking(&mut self, survey: &Survey, title: &Arc<Title>) -> Result<Option<Stager>> {
+        let (build, work) = (self.journal.target.clone(), self.route.work.clone());
+        let needs = Needs::new(&title.table, &build, |piece| self.is_missing(survey, piece));
+        let batch = Batch { leg: self.staged.len() - 1, build, title: title.clone(), needs };
+        // Rows and fragments give their room to the pieces that they become.
+        let held = work.unpacking(&mut self.site.disk, &title.part)?.into_iter().map(|it| it.1);
+        let pieces = batch.needs.costs.iter().sum::<u64>().saturating_sub(held.sum());
+        let (budget, has_begun) = (self.budget(survey, &[])?, self.journal.notes.is_binding);
+        let has_old_build = self.journal.builds().skip(1).any(|build| build.size() > 0);
+        if !has_old_build && survey.leaving.is_empty() && survey.moved.is_empty() {
+            budget.check_fits(pieces, has_begun)?;
+        } else if budget.check_fits(pieces + scratch_for(&title.part), has_begun).is_err() {
+            return work.remove_unpacking(&mut self.site.disk, &title.part).map(|()| None);
+        }
+        let base = &self.route.base;
+        let old = (Some(&title.part) != self.full).then(|| {
+            let places = base.files().map(|file| (file, survey.old(self.site, file.path)));
+            let moved = places.filter(|(file, place)| file.path != place);
+            let elsewhere = moved.map(|(file, place)| (file.number, place)).collect();
+            OldBuild { manifest: base.clone(), elsewhere }
+        });
+        let (Batch { build, title, needs, .. }, has_holes) =
+            (batch, self.site.disk.room()?.can_punch);
+        Ok(Some(Stager { title, build, needs, old, work, has_holes }))
     }
 
     /// Sees to it that frames are stored for every piece that is missing.
@@ -175,15 +271,37 @@ impl<'a, 's> Transaction<'a, 's> {
                 // What an abandoned update has left must not stand in the way of the download.
                 self.budget(survey, &[])?.reclaim.release(&mut self.site.disk, survey, 0)?;
             }
-            let fetched = Title::fetch(self.site, (full, &build, &self.route.work), is_lacking);
-            // That figure knows nothing of what the folder holds, and a player should be asked only once.
-            if let Err(Error::DiskFull { needed }) = fetched {
-                return Err(Error::DiskFull { needed: needed + self.budget(survey, &[])?.reserve });
+            let mut title = Arc::new(Title::full(self.site, full, &build, &self.route.work)?);
+            let needs = Needs::new(&title.table, &build, is_lacking);
+            if batches.is_empty()
+                && self.is_most_of_the_rest(&needs)
+                && !self.route.work.stores(&mut self.site.disk, full)?
+                && self.unpack(survey, &title, &[])?
+            {
+                return Ok(batches);
             }
-            let (title, needs) = fetched?;
-            batches.push(Batch { leg: self.staged.len() - 1, build, title: title.into(), needs });
+            let needs = Needs::new(&title.table, &build, |it| {
+                is_lacking(it) && self.is_missing(survey, it)
+            });
+            let own = Arc::get_mut(&mut title).expect("no unpacker has it any more");
+            match own.store(self.site, &build, &needs) {
+                // That figure knows nothing of what the folder holds, and a player should be asked only once.
+                Err(Error::DiskFull { needed }) => {
+                    let needed = needed + self.budget(survey, &[])?.reserve;
+                    return Err(Error::DiskFull { needed });
+                }
+                outcome => outcome?,
+            }
+            batches.push(Batch { leg: self.staged.len() - 1, build, title, needs });
         }
         Ok(batches)
+    }
+
+    /// Whether these frames give most of what is not staged, so that the whole title's channels are worth joining.
+    fn is_most_of_the_rest(&self, needs: &Needs) -> bool {
+        let is_staged = self.staged.last().expect("it has the target");
+        let rest = self.journal.target.files().map(|file| bytes_of(file, |it| !is_staged[it]));
+        2 * needs.costs.iter().sum::<u64>() > rest.sum()
     }
 
     /// Applies every frame. Returns whether it had to clear the way, to free old bytes.
@@ -303,6 +421,11 @@ impl<'a, 's> Transaction<'a, 's> {
             Err(Error::Changed(self.journal.target.piece(it).file.path.into()))
         })
     }
+}
+
+/// The room that a title takes besides its pieces while it is unpacked: rows' overhead, fragments, and two generations.
+fn scratch_for(part: &Part) -> u64 {
+    part.length / 16 + 2 * DOWNLOAD_SCRATCH
 }
 
 /// Every frame in order, with its batch and its number in that.

@@ -18,6 +18,7 @@ pub const TAKEN: &str = ".tidecast/taken";
 /// Whoever may start the game must be able to see the journal.
 const ANYONE_MAY_LOOK: u16 = 0o055;
 const PRELOAD_MARK: &str = "preload";
+const UNPACKING: &str = "unpacking-";
 const ID_DIGITS: usize = 16;
 
 /// The place of the files for one build.
@@ -68,6 +69,48 @@ impl Work {
 
     pub fn download(&self, part: &Part) -> String {
         format!("{}/title-{:.ID_DIGITS$}", self.0, part.object.to_string())
+    }
+
+    /// Whether a title is stored, or an earlier run has begun to store it.
+    pub fn stores(&self, disk: &mut dyn Disk, part: &Part) -> Result<bool> {
+        let whole = self.download(part);
+        Ok(disk.stat(&whole)?.is_some() || disk.stat(&format!("{whole}.partial"))?.is_some())
+    }
+
+    /// The coded rows of a title that is unpacked as it arrives.
+    pub fn rows(&self, part: &Part) -> String {
+        format!("{}.{UNPACKING}rows", self.download(part))
+    }
+
+    /// What has arrived of one of that title's frames, until the rest has.
+    pub fn fragments(&self, part: &Part, frame_start: u64) -> String {
+        format!("{}.{UNPACKING}{frame_start}", self.download(part))
+    }
+
+    /// Those rows and fragments, with the room that each file takes.
+    pub fn unpacking(&self, disk: &mut dyn Disk, part: &Part) -> Result<Vec<(String, u64)>> {
+        let (start, mut files) =
+            (format!("{}.{UNPACKING}", self.download(part)), self.downloads(disk)?);
+        files.retain(|(path, _)| path.starts_with(&start));
+        Ok(files)
+    }
+
+    pub fn remove_unpacking(&self, disk: &mut dyn Disk, part: &Part) -> Result<()> {
+        self.unpacking(disk, part)?.iter().try_for_each(|(path, _)| remove_all(disk, path))
+    }
+
+    /// Whether its downloads and staged files take more room than this.
+    pub fn holds_more_than(&self, disk: &mut dyn Disk, bytes: u64) -> Result<bool> {
+        let mut held = 0;
+        for name in disk.list(&self.0)? {
+            if let Some(Stat::File(file)) = disk.stat(&join(&self.0, &name))? {
+                held += file.allocated;
+            }
+            if held > bytes {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// The files of whole and partial downloads and of single frames, with the room that each takes.

@@ -3,6 +3,7 @@
 use rand::prelude::*;
 use tidecast_builds::internals::{Change, Disk};
 
+use crate::arrival::Arrival;
 use crate::player::{JOURNAL, Player};
 use crate::studio::Studio;
 use crate::tree::{MIB, Tree};
@@ -36,11 +37,25 @@ pub fn crash(player: &mut Player, studio: &Studio, number: usize, random: &mut S
 
 #[test]
 fn an_update_resumes_to_the_exact_folder_with_no_more_bytes_than_its_patches() {
+    let (crashes, between_builds) = crash_updates(true);
+    assert!(crashes >= 300 && between_builds >= 100, "{crashes} and {between_builds}");
+}
+
+#[test]
+fn so_does_one_that_is_unpacked_as_it_arrives() {
+    let (crashes, between_builds) = crash_updates(false);
+    assert!(crashes >= 300 && between_builds >= 100, "{crashes} and {between_builds}");
+}
+
+/// Returns how many were cut short, and how many of those left the folder between two builds.
+fn crash_updates(is_tight: bool) -> (usize, usize) {
     let (mut crashes, mut between_builds) = (0, 0);
     for seed in 0..SEEDS {
         let random = &mut StdRng::seed_from_u64(seed);
         let studio = studio(random);
         let mut start = Player::with(&studio, 0);
+        start.disk.is_tight = is_tight;
+        start.arrival = Arrival::drawn(&mut StdRng::seed_from_u64(seed));
         Tree::default().file("saves/slot", "level 9").write_to(&mut start.disk);
         start.disk.sync().unwrap();
         let builds =
@@ -68,14 +83,25 @@ fn an_update_resumes_to_the_exact_folder_with_no_more_bytes_than_its_patches() {
             );
         }
     }
-    assert!(crashes >= 300 && between_builds >= 100, "{crashes} and {between_builds}");
+    (crashes, between_builds)
 }
 
 #[test]
 fn after_any_crash_any_other_build_can_be_had() {
+    crash_and_take_another(true);
+}
+
+#[test]
+fn so_it_can_when_builds_are_unpacked_as_they_arrive() {
+    crash_and_take_another(false);
+}
+
+fn crash_and_take_another(is_tight: bool) {
     for seed in 0..SEEDS {
         let random = &mut StdRng::seed_from_u64(seed);
-        let (studio, mut player) = (studio(random), Player::default());
+        let (studio, mut player) = (studio(random), <Player>::default());
+        player.disk.is_tight = is_tight;
+        player.arrival = Arrival::drawn(&mut StdRng::seed_from_u64(seed));
         for trial in 0..TRIALS {
             for _ in 0..2 {
                 crash(&mut player, &studio, random.random_range(0..3), random);
@@ -103,8 +129,9 @@ fn losing_the_work_folder_halfway_costs_only_bytes() {
     let random = &mut StdRng::seed_from_u64(0);
     let studio = studio(random);
     let start = Player::with(&studio, 0);
-    for _ in 0..TRIALS {
+    for trial in 0..2 * TRIALS {
         let mut player = start.clone();
+        player.disk.is_tight = trial < TRIALS;
         crash(&mut player, &studio, 1, random);
         let (left, mut copy) = (player.tree().without(".tidecast"), <Player>::default());
         left.write_to(&mut copy.disk);

@@ -15,7 +15,7 @@ use crate::tree::{MIB, Tree, noise};
 /// A file system in a file, which is mounted while this lasts.
 pub struct Image {
     pub root: PathBuf,
-    file: PathBuf,
+    pub file: PathBuf,
     _home: TempDir,
 }
 

@@ -42,9 +42,14 @@ fn refusal(manifest: &[u8], packed_manifest: &[u8], frames: Vec<(Recipe, Vec<u8>
     studio.titles.insert(full.name(), title);
     let build = BuildId(blake3::hash(manifest).into());
     studio.indexes.push(Index { build, full, ..studio.indexes[0].clone() });
-    let error = player.try_get(&studio, 1).unwrap_err();
-    assert_eq!(player.tree(), studio.trees[0], "{error}");
-    error.to_string()
+    let [stored, unpacked] = [true, false].map(|is_tight| {
+        player.disk.is_tight = is_tight;
+        let error = player.try_get(&studio, 1).unwrap_err();
+        assert_eq!(player.tree(), studio.trees[0], "{error}");
+        error.to_string()
+    });
+    assert_eq!(stored, unpacked);
+    stored
 }
 
 #[test]

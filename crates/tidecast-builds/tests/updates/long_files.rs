@@ -133,6 +133,7 @@ fn a_mod_survives_a_kill_or_a_power_cut_at_any_step() {
     let (studio, random) =
         (Studio::publish(&[&game(), &shifted()], 1), &mut StdRng::seed_from_u64(0));
     let mut start = Player::with(&studio, 0);
+    start.disk.is_tight = true;
     let own = add_mod(&mut start);
     let mut whole = start.clone();
     // Every step from the first copy of a piece to the first freed byte, and then a few.

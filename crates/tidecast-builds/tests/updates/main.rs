@@ -1,5 +1,6 @@
 //! Publishes folders and updates others to them, with no fleet between.
 
+mod arrival;
 mod crashes;
 mod durability;
 mod hostile;
@@ -22,3 +23,4 @@ mod repairs;
 mod routes;
 mod studio;
 mod tree;
+mod unpacking;

@@ -4,6 +4,7 @@ use rand::prelude::*;
 use tidecast_builds::Error;
 use tidecast_builds::internals::{Change, Disk, Stat};
 
+use crate::arrival::Arrival;
 use crate::memory_disk::MemoryDisk;
 use crate::player::Player;
 use crate::studio::Studio;
@@ -128,11 +129,13 @@ fn studio(random: &mut StdRng) -> Studio {
 }
 
 /// Returns how many updates were killed under a journal, and how many files were set aside.
-fn play(seed: u64, is_quick: bool) -> (usize, usize) {
+fn play(seed: u64, is_quick: bool, is_tight: bool) -> (usize, usize) {
     let random = &mut StdRng::seed_from_u64(seed);
     let (studio, mut at) = (studio(random), 0);
     let mut player = Player::with(&studio, at);
     player.request.checks_fully = !is_quick;
+    player.disk.is_tight = is_tight;
+    player.arrival = Arrival::drawn(&mut StdRng::seed_from_u64(seed));
     let paths =
         studio.trees.iter().flat_map(|it| it.0.keys().cloned()).chain(["save".into()]).collect();
     let (written, changed, linked, open) = Default::default();
@@ -210,18 +213,28 @@ fn play(seed: u64, is_quick: bool) -> (usize, usize) {
 
 #[test]
 fn no_byte_of_a_players_is_lost_and_a_folder_with_no_journal_is_a_build() {
-    play_all(false);
+    play_all(false, true);
 }
 
 #[test]
 fn so_it_is_with_quick_updates_which_list_just_the_files_that_they_leave_changed() {
-    play_all(true);
+    play_all(true, true);
 }
 
-fn play_all(is_quick: bool) {
+#[test]
+fn so_it_is_with_updates_that_are_unpacked_as_they_arrive() {
+    play_all(false, false);
+}
+
+#[test]
+fn so_it_is_with_quick_ones_that_are_unpacked_as_they_arrive() {
+    play_all(true, false);
+}
+
+fn play_all(is_quick: bool, is_tight: bool) {
     let (journals, kept) = (0..std::env::var("SEEDS").map_or(SEEDS, |it| it.parse().unwrap()))
         .chain(FOUND_BUGS)
-        .map(|seed| play(seed, is_quick))
+        .map(|seed| play(seed, is_quick, is_tight))
         .fold((0, 0), |sum, it| (sum.0 + it.0, sum.1 + it.1));
     assert!(journals >= 80 && kept >= 80, "{journals} and {kept}");
 }

@@ -24,12 +24,16 @@ pub struct MemoryDisk {
     record: Vec<u8>,
     pub traces: Traces,
     pub has_no_holes: bool,
+    /// It then says that it has too little room to unpack an update beside the old build, though it never fills.
+    pub is_tight: bool,
     /// A file's stamps then show only which it is.
     pub has_no_times: bool,
     /// It then keeps each name's first spelling.
     pub ignores_case: bool,
     /// It then has no links, no `?` in a name, and no name `aux`.
     pub is_like_fat: bool,
+    /// No name is then tried.
+    pub takes_any_name: bool,
     /// A file then leaves the work folder only by a copy, or by a rename that replaces.
     pub moves_by_copy: bool,
     /// The inodes that a running game has open.
@@ -286,11 +290,12 @@ impl Disk for MemoryDisk {
 
     fn room(&mut self) -> Result<Room, Error> {
         Ok(Room {
-            free: 1 << 40,
+            free: if self.is_tight { 127 << 20 } else { 1 << 40 },
             cluster: 0,
             entries: None,
             can_punch: !self.has_no_holes,
             moves_by_copy: self.moves_by_copy,
+            takes_any_name: self.takes_any_name,
         })
     }
 

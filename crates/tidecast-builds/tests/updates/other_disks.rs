@@ -31,9 +31,9 @@ fn a_build_may_change_the_case_of_its_names_on_either_kind_of_disk() {
     let new = in_lower_case(old.clone()).edit("data/main.pak", |bytes| bytes.insert(MIB, 1));
     let new = new.file("maps", "flat").file("help/index", "deep");
     let (studio, random) = (Studio::publish(&[&old, &new], 1), &mut StdRng::seed_from_u64(0));
-    for ignores_case in [true, false] {
+    for (ignores_case, is_tight) in [(true, true), (false, true), (true, false), (false, false)] {
         let mut player = <Player>::default();
-        player.disk.ignores_case = ignores_case;
+        (player.disk.ignores_case, player.disk.is_tight) = (ignores_case, is_tight);
         player.get_exactly(&studio, 0);
         let spell = |tree| if ignores_case { in_lower_case(tree) } else { tree };
         for trial in 0..40 {

@@ -120,6 +120,7 @@ fn the_record_of_a_deleted_folder_leads_to_no_patch() {
 fn a_disk_without_holes_takes_whole_files() {
     let studio = series(2, 1);
     let mut player = Player::with(&studio, 0);
+    player.disk.is_tight = true;
     assert!(player.clone().get_exactly(&studio, 1).punched > 0);
     player.disk.has_no_holes = true;
     assert_eq!(player.get_exactly(&studio, 1).downloaded(), studio.patch_bytes(0, 1));

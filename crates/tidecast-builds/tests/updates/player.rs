@@ -1,19 +1,21 @@
 //! A console that updates one folder from a studio's titles, and counts what that costs.
 
 use std::cell::{RefCell, RefMut};
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::io::ErrorKind;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use tidecast_builds::internals::{
-    Change, Disk, Proven, Request, Room, Source, Stat, Traces, User, preload, update,
+    Advance, Change, Disk, PieceHash, Proven, Request, Room, Source, Stat, ToHash, Traces,
+    Unpacker, User, preload, update,
 };
 use tidecast_builds::{Error, Index, Part, Replaced, Stage};
 use tidecast_console::{Name, Refusal};
 use tidecast_wire::product::Lineage;
 
+use crate::arrival::Arrival;
 use crate::memory_disk::MemoryDisk;
 use crate::studio::Studio;
 use crate::tree::Tree;
@@ -27,6 +29,9 @@ pub struct Player<D = MemoryDisk> {
     /// It is killed after this many more changes and syncs.
     pub fuse: Option<usize>,
     pub request: Request,
+    pub arrival: Arrival,
+    /// The spans that an unpacker has taken and saved, by their titles and offsets.
+    pub saved: HashSet<(Name, u64)>,
     pub costs: Costs,
 }
 
@@ -36,6 +41,10 @@ pub struct Costs {
     pub downloads: HashMap<Name, u64>,
     /// The bytes that were fetched as single frames.
     pub fetched: u64,
+    /// The bytes that were given to an unpacker.
+    pub unpacked: u64,
+    /// How many spans an unpacker lacked, though one had saved them.
+    pub lost_after_saving: u64,
     /// The paths of the build that were changed.
     pub touched: BTreeSet<String>,
     pub written: usize,
@@ -54,7 +63,8 @@ pub type Meddler<'m, D> = &'m mut dyn FnMut(&mut D);
 
 impl<D: Disk> Player<D> {
     pub fn on(disk: D) -> Self {
-        Self { disk, fuse: None, request: Request::default(), costs: Costs::default() }
+        let (fuse, request, arrival, saved, costs) = Default::default();
+        Self { disk, fuse, request, arrival, saved, costs }
     }
 
     /// Adds to its costs.
@@ -91,7 +101,8 @@ impl<D: Disk> Player<D> {
     ) -> T {
         let (player, meddler) = (RefCell::new(self), RefCell::new(meddler));
         let meddle = |disk: &mut D| meddler.borrow_mut()(disk);
-        let mut line = Line { studio, player: Shared(&player, &meddle), arriving: None };
+        let mut line =
+            Line { studio, player: Shared(&player, &meddle), arriving: None, unpacker: None };
         work(&mut Shared(&player, &meddle), &mut line)
     }
 
@@ -201,6 +212,28 @@ impl<D: Disk> Disk for Shared<'_, '_, D> {
         }))
     }
 
+    fn hash_files(
+        &mut self,
+        files: &[ToHash],
+        _: Advance,
+    ) -> Result<Vec<Option<Vec<PieceHash>>>, Error> {
+        let mut player = self.0.borrow_mut();
+        let count = player.costs.proven.clone();
+        player.disk.hash_files(files, &mut |bytes| {
+            count.fetch_add(bytes as usize, Relaxed);
+            Ok(())
+        })
+    }
+
+    fn write_past_cache(&mut self, path: &str, offset: u64, bytes: &[u8]) -> Result<(), Error> {
+        assert!(
+            [offset as usize, bytes.as_ptr().addr(), bytes.len()].iter().all(|it| it % 4096 == 0)
+        );
+        let mut player = self.if_alive()?;
+        player.costs.written += bytes.len();
+        player.disk.write_past_cache(path, offset, bytes)
+    }
+
     fn adopt(&mut self, folder: &str) {
         self.0.borrow_mut().disk.adopt(folder);
     }
@@ -263,12 +296,42 @@ struct Line<'a, 'b, D> {
     player: Shared<'a, 'b, D>,
     /// With its path, until it is stored.
     arriving: Option<(&'a [u8], Option<String>)>,
+    unpacker: Option<Arc<Unpacker>>,
 }
 
 impl<'a, D> Line<'a, '_, D> {
     fn title(&self, part: &Part) -> Result<&'a [u8], Error> {
         let withdrawn = tidecast_console::Error::Refused(Refusal::Withdrawn);
         Ok(self.studio.titles.get(&part.name()).ok_or(withdrawn)?)
+    }
+}
+
+impl<D: Disk> Line<'_, '_, D> {
+    /// Gives an unpacker the generations of which it lacks anything, and has it save each.
+    fn deliver(&mut self, unpacker: &Unpacker) -> Result<(), Error> {
+        let (title, name) = (self.title(unpacker.part())?, unpacker.part().name());
+        let (arrival, lacking) = (self.player.0.borrow().arrival, unpacker.lacking());
+        let is_lacking =
+            |span: &Range<u64>| lacking.iter().any(|it| it.start < span.end && span.start < it.end);
+        for mut spans in arrival.generations(title.len() as u64) {
+            spans.retain(is_lacking);
+            for span in &spans {
+                let mut player = self.player.0.borrow_mut();
+                player.costs.unpacked += span.end - span.start;
+                player.costs.lost_after_saving +=
+                    u64::from(player.saved.contains(&(name.clone(), span.start)));
+                drop(player);
+                unpacker.take(&mut self.player, span.start, &cut(title, span))?;
+            }
+            unpacker.save(&mut self.player)?;
+            self.player
+                .0
+                .borrow_mut()
+                .saved
+                .extend(spans.iter().map(|it| (name.clone(), it.start)));
+        }
+        assert_eq!(unpacker.lacking(), []);
+        Ok(())
     }
 }
 
@@ -279,11 +342,22 @@ impl<D: Disk> Source for Line<'_, '_, D> {
         Ok(())
     }
 
+    fn unpack(&mut self, unpacker: Arc<Unpacker>) -> Result<(), Error> {
+        let part = unpacker.part();
+        self.title(part)?;
+        self.player.0.borrow_mut().costs.downloads.insert(part.name(), part.length);
+        self.unpacker = Some(unpacker);
+        Ok(())
+    }
+
     fn read(&mut self, range: Range<u64>) -> Result<Vec<u8>, Error> {
         Ok(cut(self.arriving.as_ref().unwrap().0, &range))
     }
 
     fn finish(&mut self) -> Result<(), Error> {
+        if let Some(unpacker) = self.unpacker.take() {
+            return self.deliver(&unpacker);
+        }
         let (title, path) = self.arriving.as_mut().unwrap();
         let Some(path) = path.take() else { return Ok(()) };
         let disk = &mut self.player.if_alive()?.disk;
@@ -291,13 +365,16 @@ impl<D: Disk> Source for Line<'_, '_, D> {
     }
 
     fn stop(&mut self) {
-        self.arriving = None;
+        (self.arriving, self.unpacker) = (None, None);
     }
 
     fn fetch(&mut self, part: &Part, ranges: &[Range<u64>]) -> Result<Vec<Vec<u8>>, Error> {
         let (title, frames) =
             (self.title(part)?, ranges.iter().filter(|it| it.start >= part.frames_at));
         self.player.0.borrow_mut().costs.fetched += frames.map(|it| it.end - it.start).sum::<u64>();
+        if ranges.first() == Some(&(0..part.length)) {
+            self.player.0.borrow_mut().costs.downloads.insert(part.name(), part.length);
+        }
         Ok(ranges.iter().map(|range| cut(title, range)).collect())
     }
 

@@ -19,7 +19,8 @@ fn chain() -> Studio {
 
 /// One whose update from the first build was killed just after it had begun to free the old pack.
 fn ruined(studio: &Studio, wanted: usize) -> Player {
-    let start = Player::with(studio, 0);
+    let mut start = Player::with(studio, 0);
+    start.disk.is_tight = true;
     let killed = (0..).map(|fuse| {
         let mut player = Player { fuse: Some(fuse), ..start.clone() };
         player.try_get(studio, wanted).unwrap_err();
