@@ -53,6 +53,7 @@ pub mod internals {
     pub use crate::manifest::{Draft, Kind, Manifest, PieceHash, hash_piece};
     pub use crate::pack::{Buffers, Copy, Extent, Recipe, Table};
     pub use crate::update::{
-        Outcome, PiecesTable, Record, Request, Source, Stamp, Unpacker, preload, put_back_on, update,
+        Outcome, PiecesTable, Record, Request, Source, Stamp, Unpacker, preload, put_back_on,
+        update,
     };
 }

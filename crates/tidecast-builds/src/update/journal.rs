@@ -7,7 +7,7 @@ use minicbor::{Decode, Encode};
 
 use super::identity::Identity;
 use super::record::{Record, pack, unpack};
-use super::source::Replaced;
+use super::replaced::Replaced;
 use super::work::{DRAFT, JOURNAL};
 use crate::disk::{Change, Disk, Spare, Stat, remove_all};
 use crate::error::{Error, Result};

@@ -10,8 +10,9 @@ use super::claim::{KEPT_WHOLE_UP_TO, Whose, claim, expected_hashes, presumed_has
 use super::guard::is_in_work;
 use super::journal::{Action, Journal};
 use super::pieces::{Difference, PiecesFile, Table};
+use super::replaced::Replaced;
 use super::site::{Hashes, Site, UNREADABLE};
-use super::source::{Replaced, Stage};
+use super::source::Stage;
 use super::survey::{Leaver, Survey};
 use super::work::{TAKEN, slot};
 use crate::disk::{Change, Disk, FileStat, Spare, Stat, Uncopyable, aside, is_folder, remove_all};

@@ -3,10 +3,11 @@
 use std::collections::HashSet;
 use std::sync::Arc;
 
+use super::needs::{Needs, pieces_of};
 use super::route::Route;
 use super::site::{Site, UNREADABLE};
 use super::source::Stage;
-use super::supply::{Needs, Title, pieces_of};
+use super::supply::Title;
 use super::survey::Survey;
 use super::work::{Work, make_folder};
 use crate::disk::{Change, Disk, Stat, remove_all};

@@ -3,11 +3,11 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use minicbor::{Decode, Encode};
 use tidecast_wire::ids::Name;
 use tidecast_wire::product::Lineage;
 
-use super::Unpacker;
+use super::replaced::Replaced;
+use super::unpack::Unpacker;
 use crate::error::Result;
 use crate::index::{Index, Part};
 
@@ -36,21 +36,6 @@ pub trait Source {
     fn report(&mut self, stage: Stage, done: u64, total: u64) -> Result<()>;
     /// Says that a file which differed from the build's is being replaced.
     fn tell(&mut self, replaced: Replaced);
-}
-
-/// A file that was changed or damaged, and had to make way for the build.
-#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
-pub struct Replaced {
-    /// Its path, from the top of the folder.
-    #[n(0)]
-    pub path: String,
-    /// The path that the whole file has now, unless only its `pieces` are kept.
-    #[n(1)]
-    pub kept_as: Option<String>,
-    /// The path of a file with the pieces in which it differed from a build's, for [`put_back`](crate::put_back).
-    /// Only a file of over 64 MiB is kept so.
-    #[n(2)]
-    pub pieces: Option<String>,
 }
 
 /// What an update is doing on the disk. A download may go on meanwhile.

@@ -13,16 +13,17 @@ use super::claim::KEPT_WHOLE_UP_TO;
 use super::clearing::clear;
 use super::commit::{Commit, set_modes};
 use super::journal::Journal;
+use super::needs::{Needs, pieces_of};
 use super::obstacles::check_disk_holds;
 use super::plan::{Batch, Staged, batches, find_staged, forecast};
 use super::room::{batch, bytes_of};
 use super::route::Route;
 use super::site::Site;
 use super::source::{Stage, read};
-use super::supply::{Needs, Title, pieces_of};
+use super::supply::Title;
 use super::survey::{Standing, Survey};
-use super::unread;
 use super::unpack::{OldBuild, Stager, Unpacker};
+use super::unread;
 use crate::disk::{Change, Disk};
 use crate::error::{Error, Result};
 use crate::index::Part;
@@ -193,7 +194,7 @@ impl<'a, 's> Transaction<'a, 's> {
     }
 
     /// Stages the missing pieces that a title gives, as it arrives. Returns `false` if it must be stored instead.
-    fn unpack(&mut self, survey: &Survey, title: &Arc<Title>, arrived: &[u8]) -> Result<bool> {
+    fn unpack(&mut self, survey: &Survey, title: &Title, arrived: &[u8]) -> Result<bool> {
         let Some(stager) = self.plan_unpacking(survey, title)? else { return Ok(false) };
         let unpacker = Arc::new(Unpacker::new(&mut self.site.disk, stager)?);
         let outcome = self.feed(survey, &unpacker, arrived);
@@ -224,13 +225,12 @@ impl<'a, 's> Transaction<'a, 's> {
     }
 
     /// It is `None` if old bytes may have to make way for the new, which they can only once all has arrived.
-    fn plan_unpacking(&mut self, survey: &Survey, title: &Arc<Title>) -> Result<Option<Stager>> {
+    fn plan_unpacking(&mut self, survey: &Survey, title: &Title) -> Result<Option<Stager>> {
         let (build, work) = (self.journal.target.clone(), self.route.work.clone());
         let needs = Needs::new(&title.table, &build, |piece| self.is_missing(survey, piece));
-        let batch = Batch { leg: self.staged.len() - 1, build, title: title.clone(), needs };
         // Rows and fragments give their room to the pieces that they become.
         let held = work.unpacking(&mut self.site.disk, &title.part)?.into_iter().map(|it| it.1);
-        let pieces = batch.needs.costs.iter().sum::<u64>().saturating_sub(held.sum());
+        let pieces = needs.costs.iter().sum::<u64>().saturating_sub(held.sum());
         let (budget, has_begun) = (self.budget(survey, &[])?, self.journal.notes.is_binding);
         let has_old_build = self.journal.builds().skip(1).any(|build| build.size() > 0);
         if !has_old_build && survey.leaving.is_empty() && survey.moved.is_empty() {
@@ -245,9 +245,9 @@ impl<'a, 's> Transaction<'a, 's> {
             let elsewhere = moved.map(|(file, place)| (file.number, place)).collect();
             OldBuild { manifest: base.clone(), elsewhere }
         });
-        let (Batch { build, title, needs, .. }, has_holes) =
-            (batch, self.site.disk.room()?.can_punch);
-        Ok(Some(Stager { title, build, needs, old, work, has_holes }))
+        let (part, table) = (title.part.clone(), title.table.clone());
+        let has_holes = self.site.disk.room()?.can_punch;
+        Ok(Some(Stager { part, table, build, needs, old, work, has_holes }))
     }
 
     /// Sees to it that frames are stored for every piece that is missing.
@@ -271,7 +271,7 @@ impl<'a, 's> Transaction<'a, 's> {
                 // What an abandoned update has left must not stand in the way of the download.
                 self.budget(survey, &[])?.reclaim.release(&mut self.site.disk, survey, 0)?;
             }
-            let mut title = Arc::new(Title::full(self.site, full, &build, &self.route.work)?);
+            let mut title = Title::full(self.site, full, &build, &self.route.work)?;
             let needs = Needs::new(&title.table, &build, is_lacking);
             if batches.is_empty()
                 && self.is_most_of_the_rest(&needs)
@@ -283,8 +283,7 @@ impl<'a, 's> Transaction<'a, 's> {
             let needs = Needs::new(&title.table, &build, |it| {
                 is_lacking(it) && self.is_missing(survey, it)
             });
-            let own = Arc::get_mut(&mut title).expect("no unpacker has it any more");
-            match own.store(self.site, &build, &needs) {
+            match title.store(self.site, &build, &needs) {
                 // That figure knows nothing of what the folder holds, and a player should be asked only once.
                 Err(Error::DiskFull { needed }) => {
                     let needed = needed + self.budget(survey, &[])?.reserve;
@@ -292,7 +291,7 @@ impl<'a, 's> Transaction<'a, 's> {
                 }
                 outcome => outcome?,
             }
-            batches.push(Batch { leg: self.staged.len() - 1, build, title, needs });
+            batches.push(Batch { leg: self.staged.len() - 1, build, title: title.into(), needs });
         }
         Ok(batches)
     }

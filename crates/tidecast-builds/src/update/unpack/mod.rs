@@ -66,9 +66,9 @@ impl Unpacker {
             room_needed: stager.needs.costs.iter().sum(),
             ..State::default()
         };
-        let left = stager.work.unpacking(disk, &stager.title.part)?;
+        let left = stager.work.unpacking(disk, &stager.part)?;
         let mut left = BTreeSet::from_iter(left.into_iter().map(|(path, _)| path));
-        left.remove(&stager.work.rows(&stager.title.part));
+        left.remove(&stager.work.rows(&stager.part));
         let spare = &mut Vec::new();
         for frame in 0..stager.places().len() {
             let (path, length) = (stager.fragments_path(frame), stager.frame_len(frame));
@@ -91,7 +91,7 @@ impl Unpacker {
 
     /// The title.
     pub fn part(&self) -> &Part {
-        &self.stager.title.part
+        &self.stager.part
     }
 
     /// Where in the folder its source may keep coded rows.

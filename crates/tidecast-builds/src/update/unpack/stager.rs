@@ -6,16 +6,18 @@ use std::sync::Arc;
 
 use crate::disk::{Change, Disk, PAGE, Stat};
 use crate::error::Result;
+use crate::index::Part;
 use crate::manifest::{Entry, Manifest, Piece};
-use crate::pack::Buffers;
-use crate::update::supply::{Needs, Title, pieces_of, wrong_bytes};
+use crate::pack::{Buffers, Table};
+use crate::update::needs::{Needs, pieces_of, wrong_bytes};
 use crate::update::work::Work;
 
 /// A file of this length is written past the cache. A shorter one would end up in scraps, since its ragged end can't be.
 const LONG_FILE: u64 = 8 << 20;
 
 pub struct Stager {
-    pub title: Arc<Title>,
+    pub part: Part,
+    pub table: Arc<Table>,
     pub build: Arc<Manifest>,
     pub needs: Needs,
     /// What the title is a patch from, unless it is the full one.
@@ -49,7 +51,7 @@ impl Stager {
     }
 
     pub fn fragments_path(&self, frame: usize) -> String {
-        self.work.fragments(&self.title.part, self.places()[frame].start)
+        self.work.fragments(&self.part, self.places()[frame].start)
     }
 
     /// With two, one inflates while the other waits for the disk. A patch's frame can take 32 MiB.
@@ -65,8 +67,8 @@ impl Stager {
         packed: &[u8],
         buffers: &mut Buffers,
     ) -> Result<Vec<Piece<'_>>> {
-        let (build, part) = (&*self.build, &self.title.part);
-        let recipe = self.title.table.recipe(self.needs.entries[frame]);
+        let (build, part) = (&*self.build, &self.part);
+        let recipe = self.table.recipe(self.needs.entries[frame]);
         let opened =
             part.key.is_some().then(|| part.open(self.places()[frame].start, packed.into()));
         let output =
