@@ -8,6 +8,7 @@ mod backlog;
 pub mod checkpoint;
 mod control;
 mod data_file;
+mod decoded;
 mod diagnosis;
 mod disk_speed;
 mod download;
@@ -46,6 +47,7 @@ use std::io;
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
 pub use control::Control;
+pub use decoded::DecodedGeneration;
 pub use download::{Download, Error, Options, Summary};
 #[doc(hidden)]
 pub use file_sink::waiting::WaitingBlocks;
@@ -67,7 +69,7 @@ pub use tidecast_receiver::{
     Event, NoMulticast, PathEstimate, Progress, Route, TimeSpent, Tokens, Wait,
 };
 pub use tidecast_wire::block_set::BlockSet;
-pub use tidecast_wire::code::{Generation, HashList, ProvenSpan, ReceivedRow, RowId};
+pub use tidecast_wire::code::{Coding, Generation, HashList, ProvenSpan, ReceivedRow, RowId};
 pub use tidecast_wire::ids::{Name, ObjectId};
 pub use tidecast_wire::keys::ChannelKey;
 pub use tidecast_wire::layout::Layout;

@@ -83,12 +83,13 @@ fn identify(path: &Path) -> Option<((ObjectId, u64), Vec<PathBuf>)> {
     let [_, rows, record] = &files;
     let recorded = open(record).and_then(|it| recorded_in(&it));
     let title = |layout: Layout| (layout.object(), layout.length());
-    let copy = recorded.map(title).or_else(|| named_in(&open(rows)?));
+    let rows_of = |path: &Path| named_in(&open(path)?).map(|it| (it.object, it.length));
+    let copy = recorded.map(title).or_else(|| rows_of(rows));
     let blocks = path.with_added_extension(WAITING);
     let in_place = open(&blocks).and_then(|it| waiting::named_in(&it)).map(title);
     let files = files.into_iter().filter(|it| copy.is_some() && is_file(it));
     match copy.or(in_place) {
         Some(title) => Some((title, files.chain(in_place.map(|_| blocks)).collect())),
-        None => Some((named_in(&open(path)?)?, vec![path.to_owned()])),
+        None => Some((rows_of(path)?, vec![path.to_owned()])),
     }
 }

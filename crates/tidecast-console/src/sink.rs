@@ -6,7 +6,7 @@ use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::Arc;
 
-use crate::{BlockSet, Control, Layout, ObjectId, ProvenBlock, ProvenSpan, Scratch};
+use crate::{BlockSet, Coding, Control, DecodedGeneration, Layout, ObjectId, ProvenBlock, ProvenSpan, Scratch};
 
 /// Takes an object's blocks, in any order, each only after it is proven.
 pub trait Sink {
@@ -16,6 +16,11 @@ pub trait Sink {
     /// A call that takes long may fail with [`io::ErrorKind::Interrupted`] once `control` is cancelled.
     fn begin(&mut self, expected: Option<ObjectId>, control: &Control) {
         let _ = (expected, control);
+    }
+
+    /// Called before each [`Self::open`], with the generations in which a channel brings the object.
+    fn learn_coding(&mut self, coding: &Coding) {
+        let _ = coding;
     }
 
     /// Called once the object is known. Returns the blocks that need not be fetched.
@@ -37,7 +42,7 @@ pub trait Sink {
     fn finish(&mut self) -> Result<(), SinkError>;
 
     /// Where coded rows wait to be decoded. It is asked after each [`Self::open`] that leaves
-    /// blocks to fetch, and `layout` has the title's own symbol size.
+    /// blocks to fetch, and `layout` has the title's own symbol size and runs.
     ///
     /// With `None`, the library keeps a file in [`scratch_folder`](crate::scratch_folder).
     fn scratch(&mut self, layout: &Layout) -> Result<Option<Arc<dyn Scratch>>, SinkError> {
@@ -87,6 +92,12 @@ pub trait SpanWriter: Send + Sync {
     /// Stores all of a span's blocks, of which the sink may hold some already. The bytes start on a
     /// page of memory.
     fn write_span(&self, span: &ProvenSpan<'_>) -> io::Result<()>;
+
+    /// Stores a whole generation, for a writer that takes its spans in an order of its own. Returns
+    /// the spans that it has stored. Any that are left out count as spoiled, and are fetched again.
+    fn write_generation(&self, decoded: &DecodedGeneration<'_>) -> io::Result<Vec<u32>> {
+        decoded.for_each_span(&|span| self.write_span(span))
+    }
 }
 
 /// Reads stored bytes, on another thread than the sink's.

@@ -108,7 +108,9 @@ impl Storage {
         settings: &Settings,
         wake: Wake,
     ) -> Result<Self, SinkError> {
-        let (held, coding) = (sink.open(&layout.stored())?, Coding::new(&layout));
+        let coding = Coding::new(&layout);
+        sink.learn_coding(&coding);
+        let held = sink.open(&layout.stored())?;
         let (mut missing, mut missing_bytes) = (vec![0; coding.generations() as usize], 0u64);
         for block in (0..layout.blocks()).filter(|block| !held.contains(*block)) {
             missing[coding.generation_of(block) as usize] += 1;
@@ -381,9 +383,9 @@ impl Storage {
         Ok(Some(outcome))
     }
 
-    /// A sink knows the object by a layout that does not depend on the MTU.
+    /// A sink knows the object by a layout that depends on neither the MTU nor the runs.
     fn as_stored(&self, block: ProvenBlock) -> ProvenBlock {
-        block.with_mtu(self.layout.stored().mtu())
+        block.in_layout(self.layout.stored())
     }
 
     fn write(&mut self, sink: &mut dyn Sink, block: &ProvenBlock) -> Result<(), SinkError> {

@@ -3,7 +3,7 @@
 
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::mpsc::{self, Receiver, Sender, SyncSender, TryRecvError};
-use std::sync::{Arc, Mutex, OnceLock};
+use std::sync::{Arc, Mutex};
 use std::thread;
 use std::{io, panic};
 
@@ -12,7 +12,8 @@ use tidecast_wire::code::{Coding, Decoded, Decoder, HashList, ProvenSpan};
 use tidecast_wire::ids::BlockIndex;
 use tidecast_wire::pages::Pages;
 
-use crate::{BlockReader, Generation, Layout, Need, ProvenBlock, Scratch, SpanWriter, lock};
+use crate::decoded::{ProveSpan, store_spans};
+use crate::{BlockReader, DecodedGeneration, Generation, Layout, Need, ProvenBlock, Scratch, SpanWriter, lock};
 
 /// Bytes that may wait for the sink, on one thread and on several. They are written while the next
 /// generation is read.
@@ -22,6 +23,9 @@ const WAITING: (u64, u64) = (1 << 20, 8 << 20);
 const BUFFER: usize = 1 << 20;
 
 pub type Wake = Arc<dyn Fn() + Send + Sync>;
+
+/// What one thread does with its buffer.
+type Work<'a> = dyn Fn(&mut [u8]) + Sync + 'a;
 
 /// The buffers of blocks that have been written. Fresh memory would cost a fault for every page.
 type Spare = Arc<Mutex<Vec<Vec<u8>>>>;
@@ -59,7 +63,7 @@ pub(crate) enum Yield {
 /// What the tasks work on.
 #[derive(Clone)]
 pub(crate) struct Inputs {
-    /// With the title's own symbol size.
+    /// With the title's own symbol size and runs.
     pub layout: Layout,
     pub hashes: Arc<HashList>,
     pub scratch: Option<Arc<dyn Scratch>>,
@@ -172,11 +176,7 @@ impl Shift {
                     self.load_blocks(&mut decoder, order.generation, &held, &old_versions);
                     self.decode(&mut decoder, order.generation).map(decoded)
                 }
-                Task::Search { spans, old_versions } => self
-                    .store_spans(&spans, false, |span, buffer| {
-                        self.find(&old_versions, span, buffer)
-                    })
-                    .map(|_| Yield::Searched),
+                Task::Search { spans, old_versions } => self.search(&spans, &old_versions).map(|()| Yield::Searched),
             };
             self.deliver(last.unwrap_or_else(Yield::Failed));
         }
@@ -241,9 +241,20 @@ impl Shift {
                 has_dropped_rows = true;
             }
         }
-        let proven =
-            self.store_spans(&spans, has_dropped_rows, |span, buffer| solved.prove(span, buffer))?;
-        Ok(if proven == spans { Decoded::Proven } else { Decoded::Spoiled })
+        let decoded = DecodedGeneration {
+            generation,
+            solved,
+            spans: &spans,
+            threads: &|work| self.spread(work),
+            is_stopped: &|| !has_dropped_rows && self.is_stopped(),
+        };
+        let stored = match &self.inputs.writer {
+            Some(writer) => writer.write_generation(&decoded)?,
+            None => decoded.for_each_span(&|span| self.store(span))?,
+        };
+        let is_whole = spans.iter().all(|span| stored.contains(span));
+        self.note_written(stored);
+        Ok(if is_whole { Decoded::Proven } else { Decoded::Spoiled })
     }
 
     /// Reads a span into `buffer`, from the first old version in which it is right.
@@ -266,34 +277,19 @@ impl Shift {
         is_read.then(|| hashes.prove_span(span, bytes))?
     }
 
-    /// Gives the sink each span that `prove` makes in a buffer, and returns those in rising order.
-    /// If they `are_the_only_copy`, it does so even once it is stopped.
-    fn store_spans(
-        &self,
-        spans: &[u32],
-        are_the_only_copy: bool,
-        prove: impl Fn(u32, &mut [u8]) -> Option<ProvenSpan<'_>> + Sync,
-    ) -> io::Result<Vec<u32>> {
-        let (spans, stored, failure) =
-            (Mutex::new(spans.iter()), Mutex::new(Vec::new()), OnceLock::new());
-        self.spread(&|buffer| {
-            while let Some(&span) = { lock(&spans).next() }
-                && (are_the_only_copy || !self.is_stopped())
-                && failure.get().is_none()
-            {
-                match prove(span, buffer).map(|proven| self.store(&proven)) {
-                    Some(Ok(())) => lock(&stored).push(span),
-                    Some(Err(error)) => _ = failure.set(error),
-                    None => {}
-                }
-            }
-        });
-        let mut stored = lock(&stored).clone();
-        stored.sort_unstable();
+    /// Gives the sink each of `spans` that an old version has.
+    fn search(&self, spans: &[u32], old_versions: &[Arc<dyn BlockReader>]) -> io::Result<()> {
+        let find: &ProveSpan<'_> = &|span, buffer| self.find(old_versions, span, buffer);
+        let (threads, is_stopped) = (|work: &Work<'_>| self.spread(work), || self.is_stopped());
+        let found = store_spans(spans, &threads, &is_stopped, find, &|span| self.store(span))?;
+        self.note_written(found);
+        Ok(())
+    }
+
+    fn note_written(&self, spans: Vec<u32>) {
         if self.inputs.writer.is_some() {
-            self.deliver(Yield::Written(stored.clone()));
+            self.deliver(Yield::Written(spans));
         }
-        failure.into_inner().map_or(Ok(stored), Err)
     }
 
     fn store(&self, span: &ProvenSpan<'_>) -> io::Result<()> {
@@ -306,11 +302,11 @@ impl Shift {
     }
 
     /// Runs `work` on every thread at once. One that can't be started leaves more to the others.
-    fn spread(&self, work: &(dyn Fn(&mut [u8]) + Sync)) {
+    fn spread(&self, work: &Work<'_>) {
         self.spread_over(self.inputs.threads, work);
     }
 
-    fn spread_over(&self, most_threads: usize, work: &(dyn Fn(&mut [u8]) + Sync)) {
+    fn spread_over(&self, most_threads: usize, work: &Work<'_>) {
         let mut buffers = lock(&self.buffers);
         let (own, others) = buffers.split_at_mut(BUFFER);
         spread_beside(&mut others.chunks_mut(BUFFER).take(most_threads - 1), own, work);
@@ -331,7 +327,7 @@ impl Shift {
 fn spread_beside(
     others: &mut dyn Iterator<Item = &mut [u8]>,
     own: &mut [u8],
-    work: &(dyn Fn(&mut [u8]) + Sync),
+    work: &Work<'_>,
 ) {
     let both = others.next().map(|buffer| {
         tidecast_threads::beside("decode", || work(buffer), || spread_beside(others, own, work))

@@ -55,6 +55,23 @@ fn rows_become_a_file_and_make_way_for_its_blocks() {
     assert_eq!(complete(&title, folder.path()), 0);
 }
 
+#[test]
+fn rows_count_for_a_title_of_the_same_object_only_if_it_has_the_same_runs() {
+    let long = Title::new(51_000_000);
+    let strided = long.in_strides();
+    for (first, second) in [(&long, &strided), (&strided, &long), (&strided, &strided)] {
+        let folder = TempDir::new().unwrap();
+        let mut run = Run::in_folder(first, folder.path());
+        run.receive(1, 1000);
+        run.cancel().unwrap();
+        let run = Run::in_folder(second, folder.path());
+        let kept = run.storage.holdings().symbols[1][0];
+        assert_eq!(kept, if first.layout == second.layout { 1000 } else { 0 });
+        run.complete();
+        assert!(fs::read(folder.path().join("game")).unwrap() == long.bytes);
+    }
+}
+
 /// Copies a download's files after each write, as a crash then would leave them.
 struct Snapshots {
     sink: FileSink,

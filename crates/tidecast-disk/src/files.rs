@@ -75,6 +75,8 @@ impl Files {
         let block_log2 = (scaled.block_log2() + scale.log2().ceil() as u8).min(*BLOCK_LOG2.end());
         let layout =
             Layout::new(scaled.object(), length, block_log2).expect("its blocks grew as it did");
+        let is_consecutive = Coding::new(&scaled).is_consecutive();
+        let layout = if is_consecutive { layout.in_long_runs() } else { layout };
         let (coding, mut volume) = (Coding::new(&layout), Volume::new(spec));
         let data = volume.create(PREALLOCATION);
         let write_rate = (length >= real::WORTH_PROBING).then(|| probe(spec));

@@ -51,7 +51,7 @@ impl BlockCache {
         let buffer = self.recent().make_room();
         // The store logs a bad block and heals it.
         let block = self.store.copy(&id.stored())?.read(index, buffer).ok()?;
-        let block = Arc::new(block.with_mtu(id.layout.mtu()));
+        let block = Arc::new(block.in_layout(id.layout));
         self.fingerprints.of(&id.layout).learn(&block);
         let mut recent = self.recent();
         if recent.blocks.put((*id, index), block.clone()).is_none() {

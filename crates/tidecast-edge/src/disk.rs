@@ -59,15 +59,16 @@ impl Blocks for Disk {
     }
 
     fn can_send(&mut self, copy: &CopyId) -> bool {
-        self.cache.object(copy).is_some_and(|object| object.is_precoded())
+        self.cache.object(copy).is_some_and(|object| object.is_precoded(&copy.layout))
     }
 
     fn read_row(&mut self, copy: &CopyId, generation: Generation, id: RowId) -> Read<CodedRow> {
         let Some(object) = self.cache.object(copy) else { return Read::ready(None) };
         // Handing the work to a thread would cost about as much as doing it.
-        match object.read_row(generation, id, Wait::Never) {
+        let layout = copy.layout;
+        match object.read_row(&layout, generation, id, Wait::Never) {
             Ok(row) => Read::ready(Some(row)),
-            Err(_) => self.request(move |_| object.read_row(generation, id, Wait::ForDisk).ok()),
+            Err(_) => self.request(move |_| object.read_row(&layout, generation, id, Wait::ForDisk).ok()),
         }
     }
 

@@ -157,7 +157,7 @@ pub fn run(
         sources = objects::write_files(&scenario, &parent.join("objects"))?;
     }
     if hosts.is_first() && shared_objects.is_some() {
-        sources = precoded.iter().map(|copy| Source::Held(copy.layout)).collect();
+        sources = precoded.iter().map(|copy| Source::Held(copy.layout.stored())).collect();
     }
 
     let setup = NodeSetup {

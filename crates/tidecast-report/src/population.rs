@@ -38,7 +38,7 @@ pub struct Console {
     pub line_bps: u64,
     /// When it starts, from time 0.
     pub arrives: Duration,
-    /// The last bytes of its object, which it lacks then.
+    /// The bytes of its object that it lacks then. They are the last of each generation.
     pub lacks: u64,
     /// How much of it is real.
     pub kind: ConsoleKind,

@@ -192,6 +192,7 @@ impl Edge {
             only_looks: None,
             wants_proof: None,
             installed: None,
+knows_runs: Some(true),
         };
         self.say(moment, session, hello);
         self.say(moment, session, Request::Join(0));

@@ -136,6 +136,7 @@ impl Hostile {
                 only_looks: None,
                 wants_proof: None,
                 installed: None,
+knows_runs: Some(true),
             }));
             self.connection = Some((connection, around.now));
             return;
@@ -303,6 +304,7 @@ impl Session {
                 only_looks: None,
                 wants_proof: None,
                 installed: None,
+knows_runs: Some(true),
             },
         })
     }

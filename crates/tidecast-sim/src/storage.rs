@@ -50,7 +50,7 @@ pub(crate) struct Storage<'a> {
 
 impl<'a> Storage<'a> {
     fn object(&self, layout: &Layout) -> &'a Object {
-        let found = self.objects.iter().find(|object| object.layout() == layout);
+        let found = self.objects.iter().find(|object| object.layout().stored() == layout.stored());
         found.expect("edges read only what was published")
     }
 

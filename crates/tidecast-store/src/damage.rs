@@ -15,8 +15,6 @@ pub(crate) struct Damage {
     blocks: Mutex<Blocks>,
     /// Wakes the healer.
     pub to_heal: Notify,
-    /// Wakes the scrubber.
-    pub to_scrub: Notify,
 }
 
 #[derive(Debug)]
@@ -32,17 +30,15 @@ impl Damage {
     pub fn new(blocks: BlockIndex) -> Self {
         let blocks =
             Blocks { bad: BlockSet::empty(blocks), wanted: BlockSet::empty(blocks), cursor: 0 };
-        Self { blocks: Mutex::new(blocks), to_heal: Notify::new(), to_scrub: Notify::new() }
+        Self { blocks: Mutex::new(blocks), to_heal: Notify::new() }
     }
 
-    /// A reader is waiting for this block. One bad block suggests more, so a scrub follows.
-    pub fn found_by_reader(&self, block: BlockIndex) {
+    /// A reader is waiting for this block. Returns whether it was thought to be good.
+    pub fn found_by_reader(&self, block: BlockIndex) -> bool {
         let mut blocks = lock(&self.blocks);
-        if blocks.bad.insert(block) {
-            self.to_scrub.notify_one();
-        }
         blocks.wanted.insert(block);
         self.to_heal.notify_one();
+        blocks.bad.insert(block)
     }
 
     pub fn found_by_scrub(&self, block: BlockIndex) {

@@ -6,6 +6,7 @@ use std::io::{self, IoSliceMut};
 use std::num::NonZeroU64;
 use std::ops::Range;
 use std::os::unix::fs::{FileExt, MetadataExt};
+use std::sync::Arc;
 
 use rustix::buffer::spare_capacity;
 use rustix::fs::{Advice, FallocateFlags};
@@ -22,7 +23,8 @@ use crate::precoded_file::{PrecodedFile, precoded_len};
 #[derive(Debug)]
 pub(crate) struct Files {
     pub source: BlockFiles,
-    pub precoded: PrecodedFile,
+    /// One for each length of run in which the copy is precoded.
+    pub precoded: Vec<Arc<PrecodedFile>>,
 }
 
 /// An object's blocks. They may have holes or rot: only what [`prove`] returns is known to be right.
@@ -53,10 +55,15 @@ impl Wait {
 }
 
 impl Files {
+    /// The precoded file for a [coded](Layout::coded) layout.
+    pub fn precoded(&self, layout: &Layout) -> Option<Arc<PrecodedFile>> {
+        self.precoded.iter().find(|file| file.layout == *layout).cloned()
+    }
+
     /// Frees a deleted copy's room now. Otherwise that slow work falls to whichever thread lets go
     /// of the copy last, which may be one that sends channels.
     pub fn release_if_deleted(&self) -> io::Result<()> {
-        for file in [&self.source.data, &self.precoded.file] {
+        for file in self.precoded.iter().map(|it| &it.file).chain([&self.source.data]) {
             if file.metadata()?.nlink() == 0 {
                 file.set_len(0)?;
             }
@@ -128,7 +135,7 @@ pub(crate) fn proof_offset(layout: &Layout, block: BlockIndex) -> u64 {
     u64::from(block) * layout.proof_len() as u64
 }
 
-/// What a copy takes on disk.
+/// What a copy takes on disk, with one set of precoded rows.
 pub(crate) fn stored_bytes(layout: &Layout) -> u64 {
     layout.length() + proof_offset(layout, layout.blocks()) + precoded_len(layout)
 }

@@ -1,11 +1,13 @@
 //! Where copies live: `v1/HASH-LENGTH-BLOCKLOG2/{data,proofs,precoded-1}`. A studio's has a hyphen and its ID after
 //! the folder's name, and any has `.partial` there until every block is proven and synced.
+//! Rows that were precoded in runs of N spans, where N is not 1, are in `precoded-1-runs-N`.
 
-use std::collections::HashSet;
+use std::collections::{BTreeSet, HashSet};
 use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use rustix::fs::StatVfs;
@@ -25,12 +27,14 @@ const DATA: &str = "data";
 const PROOFS: &str = "proofs";
 /// It has a version of its own. A copy that lacks it is whole, and gets it.
 const PRECODED: &str = "precoded-1";
+const RUNS: &str = "-runs-";
 /// Room that objects leave for the fleet's log.
 pub(crate) const KEEP_FREE: u64 = 32 << 20;
 /// How much an import writes between nudges to the disk.
 const IMPORT_WRITEBACK: u64 = 2 << 20;
 
-/// Puts an object into a store's folder, precoded, with no fleet involved, and returns its layout.
+/// Puts an object into a store's folder, precoded, with no fleet involved, and returns its
+/// [stored](Layout::stored) layout. It is precoded [in long runs](Layout::in_long_runs), as a new title is.
 ///
 /// `read` fills a buffer from an offset, and is called from several threads, once for each block.
 /// Blocks of zeros, and generations that have no others, are left as holes that take no room.
@@ -41,15 +45,15 @@ pub fn import(
     block_log2: u8,
     read: &(dyn Fn(u64, &mut [u8]) -> io::Result<()> + Sync),
 ) -> Result<Layout, Error> {
-    let shape = index::shape(length, block_log2)?;
+    let shape = index::shape(length, block_log2)?.in_long_runs();
     let folder = Folder::open(folder)?;
     let failed = Error::writing(&folder.path, stored_bytes(&shape));
     let scratch = tempfile::Builder::new().prefix("import").tempdir_in(&folder.path);
     let scratch = scratch.map_err(&failed)?;
-    let Files { source: files, precoded } =
-        open_files(scratch.path(), &shape, true).map_err(&failed)?;
+    let files = open_files(scratch.path(), &shape, &[], true).map_err(&failed)?.source;
+    let precoded = open_file(&scratch.path().join(precoded_name(&shape)), true).map_err(&failed)?;
     files.data.set_len(length).map_err(&failed)?;
-    precoded.file.set_len(precoded_len(&shape)).map_err(&failed)?;
+    precoded.set_len(precoded_len(&shape)).map_err(&failed)?;
     let coding = Coding::new(&shape);
     let has_bytes = Vec::from_iter((0..coding.generations()).map(|_| AtomicBool::new(false)));
     let copy = |offset: u64, bytes: &mut [u8]| {
@@ -69,7 +73,7 @@ pub fn import(
     let object = index::build(&shape, &copy, &files.proofs).map_err(&failed)?;
     let layout = Layout::new(object, length, block_log2)?;
     let (files, precoded) =
-        (BlockFiles { layout, ..files }, PrecodedFile::new(&layout, precoded.file));
+        (BlockFiles { layout, ..files }, PrecodedFile::new(&layout.in_long_runs(), precoded));
     let read = |block, buffer| prove(&layout, block, || files.read_block(block, buffer));
     let precode = |generation| {
         if !has_bytes[generation as usize].load(Relaxed) {
@@ -88,19 +92,16 @@ pub fn import(
     Ok(layout)
 }
 
-/// The file of a whole common copy's precoded rows, in the store whose folder is `root`.
+/// The file of a whole common copy's precoded rows for a title's layout, in the store whose folder is `root`.
 pub fn precoded_path(root: &Path, layout: &Layout) -> PathBuf {
-    Folder { path: root.join(VERSION), precodes: true, device: 0 }
-        .whole(&CopyId::common(*layout))
-        .join(PRECODED)
+    let folder = Folder { path: root.join(VERSION), device: 0 };
+    folder.whole(&CopyId::common(*layout)).join(precoded_name(layout))
 }
 
 /// A folder of copies. Several processes may use one at once.
 #[derive(Debug)]
 pub(crate) struct Folder {
     pub path: PathBuf,
-    /// Whether a new copy gets room for precoded rows.
-    pub precodes: bool,
     /// The file system that it was opened on.
     device: u64,
 }
@@ -114,7 +115,7 @@ impl Folder {
             sync_folder(folder).map_err(Error::at(folder))?;
         }
         let device = fs::metadata(&path).map_err(Error::at(&path))?.dev();
-        Ok(Self { path, precodes: true, device })
+        Ok(Self { path, device })
     }
 
     /// Fails if the folder has gone with its file system. Its copies may then come back, unlike deleted ones.
@@ -134,16 +135,29 @@ impl Folder {
         ids.map_err(Error::at(&self.path))
     }
 
-    /// Opens a copy, and says whether it is whole. A new one gets all its room at once, so a full
-    /// disk shows before any byte is moved.
-    pub fn open_copy(&self, id: &CopyId) -> Result<(Files, bool), Error> {
+    /// The layouts for which a copy has precoded files, whatever is in those.
+    pub fn precoded_layouts(&self, id: &CopyId) -> Vec<Layout> {
+        let folders = [self.whole(id), self.partial(id)];
+        let files = folders.iter().flat_map(fs::read_dir).flatten().flatten();
+        let run_spans = |name: &str| match name.strip_prefix(PRECODED)? {
+            "" => Some(1),
+            suffix => suffix.strip_prefix(RUNS)?.parse().ok(),
+        };
+        let layout =
+            |file: fs::DirEntry| id.layout.with_run_spans(run_spans(file.file_name().to_str()?)?).ok();
+        Vec::from_iter(BTreeSet::from_iter(files.filter_map(layout)))
+    }
+
+    /// Opens a copy with its files for the `precoded` layouts, and says whether it is whole. A new
+    /// one gets all its room at once, so a full disk shows before any byte is moved.
+    pub fn open_copy(&self, id: &CopyId, precoded: &[Layout]) -> Result<(Files, bool), Error> {
         let (whole, partial) = (self.whole(id), self.partial(id));
         let layout = &id.layout;
         let open = || {
             self.check_mounted()?;
             if whole.try_exists()? {
                 if has_full_length(&whole, layout)? {
-                    return Ok((open_files(&whole, layout, true)?, true));
+                    return Ok((open_files(&whole, layout, precoded, true)?, true));
                 }
                 remove(&partial)?;
                 fs::rename(&whole, &partial)?;
@@ -151,7 +165,7 @@ impl Folder {
             // One that was here before may have blocks that no other edge has.
             let is_new = !partial.try_exists()?;
             fs::create_dir_all(&partial)?;
-            let files = allocate(&partial, layout, self.precodes).inspect_err(|_| {
+            let files = allocate(&partial, layout, precoded).inspect_err(|_| {
                 if is_new {
                     drop(remove(&partial));
                 }
@@ -169,15 +183,23 @@ impl Folder {
         has_full_length(&self.whole(id), &id.layout)
     }
 
-    /// Whether a whole copy's precoded file is here, and is not empty.
-    pub fn has_precoded(&self, id: &CopyId) -> bool {
-        fs::metadata(self.whole(id).join(PRECODED)).is_ok_and(|found| found.len() > 0)
+    /// Whether a whole copy's precoded file for a layout is here, and is not empty.
+    pub fn has_precoded(&self, id: &CopyId, layout: &Layout) -> bool {
+        fs::metadata(self.whole(id).join(precoded_name(layout))).is_ok_and(|found| found.len() > 0)
+    }
+
+    pub fn remove_precoded(&self, id: &CopyId, layout: &Layout) -> io::Result<()> {
+        let remove = |folder: PathBuf| match fs::remove_file(folder.join(precoded_name(layout))) {
+            Err(cause) if cause.kind() == io::ErrorKind::NotFound => Ok(()),
+            removed => removed,
+        };
+        remove(self.partial(id)).and_then(|()| remove(self.whole(id)))
     }
 
     /// Opens the files of a copy that has been open before.
-    pub fn reopen(&self, id: &CopyId) -> io::Result<Files> {
+    pub fn reopen(&self, id: &CopyId, precoded: &[Layout]) -> io::Result<Files> {
         self.check_mounted()?;
-        let open = |folder: PathBuf| open_files(&folder, &id.layout, false);
+        let open = |folder: PathBuf| open_files(&folder, &id.layout, precoded, false);
         // A copy only ever moves from the first name to the second, so this order can't miss it.
         match open(self.partial(id)) {
             Ok(files) if !self.whole(id).is_dir() => {
@@ -252,31 +274,41 @@ fn has_full_length(folder: &Path, layout: &Layout) -> io::Result<bool> {
 }
 
 /// Opens a copy's files, creating them and reserving their room if they are short.
-fn allocate(folder: &Path, layout: &Layout, precodes: bool) -> io::Result<Files> {
-    let files = open_files(folder, layout, true)?;
+fn allocate(folder: &Path, layout: &Layout, precoded: &[Layout]) -> io::Result<Files> {
+    let files = open_files(folder, layout, precoded, true)?;
     reserve(&files.source.data, layout.length())?;
     reserve(&files.source.proofs, proof_offset(layout, layout.blocks()))?;
-    if precodes {
-        files.precoded.reserve()?;
-    }
+    files.precoded.iter().try_for_each(|file| file.reserve())?;
     Ok(files)
 }
 
-/// The precoded file is created even without `create`, since it can be made again from the others.
-fn open_files(folder: &Path, layout: &Layout, create: bool) -> io::Result<Files> {
-    let open = |name, create| {
-        let path = folder.join(name);
-        match File::options().read(true).write(true).create(create).truncate(false).open(&path) {
-            // A disk that has turned read-only can still serve what it has.
-            Err(cause) if cause.kind() == io::ErrorKind::ReadOnlyFilesystem => {
-                File::open(path).map_err(|_| cause)
-            }
-            opened => opened,
-        }
+/// Precoded files are created even without `create`, since they can be made again from the others.
+fn open_files(folder: &Path, layout: &Layout, precoded: &[Layout], create: bool) -> io::Result<Files> {
+    let data = open_file(&folder.join(DATA), create)?;
+    let proofs = open_file(&folder.join(PROOFS), create)?;
+    let open_precoded = |layout| {
+        let file = open_file(&folder.join(precoded_name(layout)), true)?;
+        Ok(Arc::new(PrecodedFile::new(layout, file)))
     };
-    let (data, proofs) = (open(DATA, create)?, open(PROOFS, create)?);
-    let precoded = PrecodedFile::new(layout, open(PRECODED, true)?);
+    let precoded = precoded.iter().map(open_precoded).collect::<io::Result<_>>()?;
     Ok(Files { source: BlockFiles { layout: *layout, data, proofs }, precoded })
+}
+
+fn open_file(path: &Path, create: bool) -> io::Result<File> {
+    match File::options().read(true).write(true).create(create).truncate(false).open(path) {
+        // A disk that has turned read-only can still serve what it has.
+        Err(cause) if cause.kind() == io::ErrorKind::ReadOnlyFilesystem => {
+            File::open(path).map_err(|_| cause)
+        }
+        opened => opened,
+    }
+}
+
+fn precoded_name(layout: &Layout) -> String {
+    match layout.has_long_runs() {
+        true => format!("{PRECODED}{RUNS}{}", layout.run_spans()),
+        false => PRECODED.into(),
+    }
 }
 
 pub(crate) fn free_bytes(disk: &StatVfs) -> u64 {

@@ -6,12 +6,12 @@ use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
 use quinn::RecvStream;
 use serde::{Deserialize, Serialize};
-use tidecast_wire::code::{Coding, Generation};
+use tidecast_wire::code::Generation;
 use tidecast_wire::ids::BlockIndex;
 use tokio::time::Instant;
 
 use crate::object::Holding;
-use crate::precode::Precoding;
+use crate::precode::{Precoding, RowSet};
 use crate::{Error, ReadError, Store, StoredObject, Turn, lock, scrub, transfer};
 
 /// Runs of bad blocks that one [`CopyState`] names.
@@ -22,12 +22,15 @@ const MAX_DAMAGED_RUNS: usize = 1024;
 pub struct Hold {
     pub(crate) store: Store,
     pub(crate) object: Arc<StoredObject>,
+    /// The rows that its title needs, if the holder has named a layout.
+    pub(crate) rows: Option<Arc<RowSet>>,
 }
 
 /// Follows a copy until it is sound. It does not keep the copy from being freed.
 #[derive(Debug)]
 pub struct CopyCheck {
     object: Arc<StoredObject>,
+    rows: Option<Arc<RowSet>>,
     /// Blocks from the start that need no further check.
     checked: AtomicU32,
 }
@@ -69,7 +72,7 @@ impl Hold {
     pub fn check(&self) -> CopyCheck {
         // A copy that is still filling proves each block as it comes.
         let checked = if self.object.is_whole() { 0 } else { self.object.layout().blocks() };
-        CopyCheck { object: self.object.clone(), checked: checked.into() }
+        CopyCheck { object: self.object.clone(), rows: self.rows.clone(), checked: checked.into() }
     }
 
     /// Waits for a turn to [`receive`](Self::receive), and calls `moved` now and then while other uploads get on.
@@ -131,16 +134,17 @@ impl CopyCheck {
             Holding::Whole if blocks < self.object.layout().blocks() => {
                 CopyState::Checking { blocks }
             }
-            Holding::Whole => match lock(&self.object.precoding).clone() {
-                Precoding::Unfinished => {
-                    let all = Coding::new(&self.object.layout()).generations();
-                    CopyState::Precoding {
-                        generations: all - self.object.rot.count() as Generation,
-                    }
-                }
-                Precoding::Failed(cause) => CopyState::Failed { cause },
-                Precoding::Sealed => CopyState::Sound,
-            },
+            Holding::Whole => self.rows.as_deref().map_or(CopyState::Sound, state_of_rows),
         }
+    }
+}
+
+fn state_of_rows(rows: &RowSet) -> CopyState {
+    match lock(&rows.precoding).clone() {
+        Precoding::Unfinished => {
+            CopyState::Precoding { generations: rows.generations - rows.rot.count() as Generation }
+        }
+        Precoding::Failed(cause) => CopyState::Failed { cause },
+        Precoding::Sealed => CopyState::Sound,
     }
 }

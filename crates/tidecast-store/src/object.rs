@@ -4,18 +4,19 @@ use std::io;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex, OnceLock};
 
-use tidecast_wire::code::{CodedRow, Coding, Generation, HashList, RowId};
+use tidecast_wire::code::{CodedRow, Generation, HashList, RowId};
 use tidecast_wire::ids::BlockIndex;
 use tidecast_wire::layout::Layout;
 use tidecast_wire::proof::ProvenBlock;
 use tidecast_wire::studio::{CopyId, StudioId};
-use tokio::sync::watch;
+use tokio::sync::{Notify, watch};
 
 use crate::damage::Damage;
 use crate::error::is_shortage;
 use crate::files::{self, Files, Wait, stored_bytes, uncache};
 use crate::open_files::Handle;
-use crate::precode::Precoding;
+use crate::precode::RowSet;
+use crate::precoded_file::PrecodedFile;
 use crate::store::Disk;
 use crate::{Error, ReadError, hashes, lock};
 
@@ -24,13 +25,13 @@ use crate::{Error, ReadError, hashes, lock};
 pub struct StoredObject {
     layout: Layout,
     studio: Option<StudioId>,
-    coding: Coding,
     handle: Handle,
     pub(crate) holding: watch::Sender<Holding>,
     pub(crate) damage: Damage,
-    pub(crate) precoding: Mutex<Precoding>,
-    /// The precoded generations that are known to be bad, or not yet written.
-    pub(crate) rot: Damage,
+    /// One for each length of run among the object's titles. A relay has none.
+    pub(crate) row_sets: watch::Sender<Vec<Arc<RowSet>>>,
+    /// Wakes the scrubber, since one bad block or row suggests more.
+    pub(crate) to_scrub: Notify,
     /// Locked while the list is gathered, so that a crowd's first requests gather it once.
     gathering: Mutex<()>,
     hashes: OnceLock<Arc<HashList>>,
@@ -75,24 +76,32 @@ impl StoredObject {
         files.source.read_part(block, at, out, Wait::Never)
     }
 
-    /// Makes a row for a channel, from checked precoded rows. Any thread may call this.
+    /// Makes a row for a channel of a title with this layout, from checked precoded rows. Any thread may call this.
     ///
     /// A generation that has rotted is precoded again in the background. Until then, those of its
     /// rows that meet the rot are errors.
-    pub fn read_row(&self, generation: Generation, id: RowId, wait: Wait) -> io::Result<CodedRow> {
-        if generation >= self.coding.generations() || !self.is_precoded() {
-            return Err(io::ErrorKind::NotFound.into());
-        }
-        let read = |files: Arc<Files>| files.precoded.row(generation, id, wait);
+    pub fn read_row(
+        &self,
+        layout: &Layout,
+        generation: Generation,
+        id: RowId,
+        wait: Wait,
+    ) -> io::Result<CodedRow> {
+        let rows = self.row_set(layout).filter(|it| generation < it.generations && it.is_sealed());
+        let rows = rows.ok_or(io::ErrorKind::NotFound)?;
         match wait {
             Wait::ForDisk => {
-                self.disk.read_times.time(|| read(self.files()?)).inspect_err(|cause| {
-                    if !is_shortage(cause) {
-                        self.rot.found_by_reader(generation);
+                let read = || self.precoded_file(&rows)?.row(generation, id, wait);
+                self.disk.read_times.time(read).inspect_err(|cause| {
+                    if !is_shortage(cause) && rows.rot.found_by_reader(generation) {
+                        self.to_scrub.notify_one();
                     }
                 })
             }
-            Wait::Never => read(self.handle.files().ok_or(io::ErrorKind::WouldBlock)?),
+            Wait::Never => {
+                let file = self.handle.files().and_then(|files| files.precoded(&rows.layout));
+                file.ok_or(io::ErrorKind::WouldBlock)?.row(generation, id, wait)
+            }
         }
     }
 
@@ -108,9 +117,9 @@ impl StoredObject {
         self.hashes.get().cloned()
     }
 
-    /// Whether the copy has been precoded, so that its channels can be sent.
-    pub fn is_precoded(&self) -> bool {
-        *lock(&self.precoding) == Precoding::Sealed
+    /// Whether the copy has been precoded for a title with this layout, so that its channels can be sent.
+    pub fn is_precoded(&self, layout: &Layout) -> bool {
+        self.row_set(layout).is_some_and(|rows| rows.is_sealed())
     }
 
     /// The object's identity and shape.
@@ -127,28 +136,64 @@ impl StoredObject {
         CopyId { studio: self.studio, layout: self.layout }
     }
 
-    pub(crate) fn open(disk: Arc<Disk>, id: &CopyId) -> Result<Self, Error> {
-        let layout = &id.layout;
-        let ((files, whole), handle) = (disk.folder.open_copy(id)?, Handle::default());
-        let sealed = whole && files.precoded.is_sealed();
+    /// Opens a copy with the precoded files that it has, and with one for `title` in any case.
+    pub(crate) fn open(disk: Arc<Disk>, id: &CopyId, title: Option<&Layout>) -> Result<Self, Error> {
+        let (layout, mut precoded) = (&id.layout, disk.folder.precoded_layouts(id));
+        precoded.extend(title.map(|it| it.coded()).filter(|it| !precoded.contains(it)));
+        let ((files, whole), handle) = (disk.folder.open_copy(id, &precoded)?, Handle::default());
+        let row_set = |file: &Arc<PrecodedFile>| RowSet::new(file.layout, whole && file.is_sealed());
+        let row_sets = watch::Sender::new(files.precoded.iter().map(row_set).collect());
         disk.open_files.keep(&handle, files);
-        let coding = Coding::new(layout);
-        let rot = Damage::new(coding.generations());
-        (0..coding.generations()).filter(|_| !sealed).for_each(|bad| rot.found_by_scrub(bad));
         let holding = watch::Sender::new(if whole { Holding::Whole } else { Holding::Partial(0) });
         Ok(Self {
             layout: *layout,
             studio: id.studio,
-            coding,
             handle,
             holding,
             damage: Damage::new(layout.blocks()),
-            precoding: Mutex::new(if sealed { Precoding::Sealed } else { Precoding::Unfinished }),
-            rot,
+            row_sets,
+            to_scrub: Notify::new(),
             gathering: Mutex::default(),
             hashes: OnceLock::new(),
             disk,
         })
+    }
+
+    pub(crate) fn row_sets(&self) -> Vec<Arc<RowSet>> {
+        self.row_sets.borrow().clone()
+    }
+
+    pub(crate) fn row_set(&self, title: &Layout) -> Option<Arc<RowSet>> {
+        let layout = title.coded();
+        self.row_sets.borrow().iter().find(|rows| rows.layout == layout).cloned()
+    }
+
+    /// Has the copy precoded for a title with this layout, unless it is already.
+    pub(crate) fn precode_for(&self, title: &Layout) {
+        assert_eq!(title.stored(), self.layout, "the title has other blocks");
+        self.row_sets.send_if_modified(|sets| {
+            let is_new = sets.iter().all(|rows| rows.layout != title.coded());
+            sets.extend(is_new.then(|| RowSet::new(title.coded(), false)));
+            is_new
+        });
+    }
+
+    /// Deletes the rows that were precoded for a layout which no title has any more.
+    pub(crate) fn delete_row_set(&self, layout: &Layout) -> io::Result<()> {
+        self.row_sets.send_modify(|sets| sets.retain(|rows| rows.layout != *layout));
+        let open = self.disk.open_files.close(&self.handle);
+        self.disk.folder.remove_precoded(&self.id(), layout)?;
+        open.iter().try_for_each(|files| files.release_if_deleted())
+    }
+
+    /// The file of one of its sets of rows.
+    pub(crate) fn precoded_file(&self, rows: &RowSet) -> io::Result<Arc<PrecodedFile>> {
+        if let Some(file) = self.files()?.precoded(&rows.layout) {
+            return Ok(file);
+        }
+        // The files were opened before the set was added.
+        self.disk.open_files.close(&self.handle);
+        self.files()?.precoded(&rows.layout).ok_or_else(|| io::ErrorKind::Interrupted.into())
     }
 
     pub(crate) fn holding(&self) -> Holding {
@@ -218,8 +263,8 @@ impl StoredObject {
     pub(crate) fn reopen(&self) {
         self.disk.open_files.close(&self.handle);
         let _ = self.files();
-        // The precoded file may have lost its seal.
-        self.rot.to_heal.notify_one();
+        // A precoded file may have lost its seal.
+        self.row_sets.borrow().iter().for_each(|rows| rows.rot.to_heal.notify_one());
     }
 
     /// Proves and writes consecutive blocks from `first`.
@@ -285,7 +330,8 @@ impl StoredObject {
     /// A copy whose files are gone is given up, to be filled afresh.
     pub(crate) fn files(&self) -> io::Result<Arc<Files>> {
         let Disk { folder, open_files, .. } = &*self.disk;
-        open_files.get(&self.handle, || folder.reopen(&self.id())).inspect_err(|cause| {
+        let precoded = || Vec::from_iter(self.row_sets.borrow().iter().map(|rows| rows.layout));
+        open_files.get(&self.handle, || folder.reopen(&self.id(), &precoded())).inspect_err(|cause| {
             if cause.kind() == io::ErrorKind::NotFound {
                 let cause = format!("its files under {} were deleted", folder.path.display());
                 self.holding.send_replace(Holding::Failed(cause));
@@ -304,8 +350,8 @@ impl StoredObject {
     }
 
     fn note_bad(&self, block: BlockIndex, error: &ReadError) {
-        if error.needs_mending() && block < self.held_blocks() {
-            self.damage.found_by_reader(block);
+        if error.needs_mending() && block < self.held_blocks() && self.damage.found_by_reader(block) {
+            self.to_scrub.notify_one();
         }
     }
 

@@ -10,7 +10,7 @@ use crate::error::is_shortage;
 use crate::files::Files;
 use crate::lock;
 
-/// The most copies that are kept open, at three files each.
+/// The most copies that are kept open, at three files each, or rarely four.
 const OPEN_COPIES: u64 = 85;
 /// They take at most a quarter of the process's descriptors, since HTTPS may take half.
 const DESCRIPTORS_PER_COPY: u64 = 3 * 4;

@@ -3,20 +3,24 @@
 //! Both are one job. A file with no seal may have anything in it, left by a crash or by an edge that
 //! shares the folder, so all its generations count as bad until they are checked or written.
 
-use std::sync::Arc;
+use std::io;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Mutex};
 use std::thread::available_parallelism;
 use std::time::Duration;
 
+use futures_util::future::join_all;
 use futures_util::{StreamExt, stream};
 use tidecast_wire::code::{Coding, Generation};
+use tidecast_wire::layout::Layout;
 use tokio::sync::Semaphore;
 use tokio::time::sleep;
 
+use crate::damage::Damage;
 use crate::files::stored_bytes;
 use crate::object::Holding;
 use crate::peers::Backoff;
-use crate::precoded_file::NotPrecoded;
+use crate::precoded_file::{NotPrecoded, PrecodedFile};
 use crate::{Error, StoredObject, blocking, lock};
 
 /// The most generations that are precoded at once. Each takes a core and about 52 MiB.
@@ -26,7 +30,32 @@ const BATCH: usize = 32;
 /// How long a disk that would not take the file is left alone.
 const RETRY: Duration = Duration::from_secs(5);
 
-/// How far a copy is precoded.
+/// A copy's precoded rows for one length of run.
+#[derive(Debug)]
+pub(crate) struct RowSet {
+    /// It is [coded](Layout::coded).
+    pub layout: Layout,
+    pub generations: Generation,
+    pub precoding: Mutex<Precoding>,
+    /// The generations that are known to be bad, or not yet written.
+    pub rot: Damage,
+}
+
+impl RowSet {
+    pub fn new(layout: Layout, is_sealed: bool) -> Arc<Self> {
+        let generations = Coding::new(&layout).generations();
+        let rot = Damage::new(generations);
+        (0..generations).filter(|_| !is_sealed).for_each(|bad| rot.found_by_scrub(bad));
+        let precoding = if is_sealed { Precoding::Sealed } else { Precoding::Unfinished };
+        Arc::new(Self { layout, generations, precoding: precoding.into(), rot })
+    }
+
+    pub fn is_sealed(&self) -> bool {
+        *lock(&self.precoding) == Precoding::Sealed
+    }
+}
+
+/// How far a set of rows is precoded.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) enum Precoding {
     /// Its file has no seal yet.
@@ -45,17 +74,29 @@ pub(crate) fn at_once() -> usize {
 /// Keeps a copy precoded from when it is whole, for ever. Each generation takes one of `turns`.
 pub(crate) async fn keep_precoded(object: &Arc<StoredObject>, turns: &Semaphore) {
     drop(object.holding.subscribe().wait_for(|now| *now == Holding::Whole).await);
+    let mut row_sets = object.row_sets.subscribe();
     loop {
-        match precode(object, turns).await {
-            Ok(()) => object.rot.to_heal.notified().await,
+        let sets = row_sets.borrow_and_update().clone();
+        // What was written before a change is found sound afterwards, and is not made again.
+        tokio::select! {
+            _ = join_all(sets.iter().map(|rows| keep_set(object, rows, turns))), if !sets.is_empty() => {}
+            _ = row_sets.changed() => {}
+        }
+    }
+}
+
+async fn keep_set(object: &Arc<StoredObject>, rows: &Arc<RowSet>, turns: &Semaphore) {
+    loop {
+        match precode(object, rows, turns).await {
+            Ok(()) => rows.rot.to_heal.notified().await,
             Err(cause) => {
                 let error =
                     Error::writing(&object.disk.folder.path, stored_bytes(&object.layout()));
                 let error = error(cause).to_string();
                 tracing::error!(object = %object.layout().object(), error, "can't precode an object");
                 // A sealed file still has its other generations.
-                if !object.is_precoded() {
-                    *lock(&object.precoding) = Precoding::Failed(error);
+                if !rows.is_sealed() {
+                    *lock(&rows.precoding) = Precoding::Failed(error);
                 }
                 sleep(RETRY).await;
             }
@@ -64,30 +105,27 @@ pub(crate) async fn keep_precoded(object: &Arc<StoredObject>, turns: &Semaphore)
 }
 
 /// Returns once the file is sealed, and no generation is known to be bad.
-async fn precode(object: &Arc<StoredObject>, turns: &Semaphore) -> std::io::Result<()> {
-    let copy = object.clone();
-    let was_sealed = object
-        .disk
-        .turns
-        .blocking(move || copy.files().map(|files| files.precoded.is_sealed()))
-        .await?;
+async fn precode(object: &Arc<StoredObject>, rows: &Arc<RowSet>, turns: &Semaphore) -> io::Result<()> {
+    let with_file = |call: fn(&PrecodedFile) -> io::Result<bool>| {
+        let (copy, rows) = (object.clone(), rows.clone());
+        object.disk.turns.blocking(move || call(&*copy.precoded_file(&rows)?))
+    };
+    let was_sealed = with_file(|file| Ok(file.is_sealed())).await?;
     if !was_sealed {
-        let copy = object.clone();
-        let reserved = object.disk.turns.blocking(move || copy.files()?.precoded.reserve()).await;
-        let generations = Coding::new(&object.layout()).generations();
-        (0..generations).for_each(|generation| object.rot.found_by_scrub(generation));
+        let reserved = with_file(|file| file.reserve().map(|()| true)).await;
+        (0..rows.generations).for_each(|generation| rows.rot.found_by_scrub(generation));
         // Edges that share the folder start at different places, and so share the work.
-        object.rot.start_from(rand::random_range(0..=generations));
-        *lock(&object.precoding) = Precoding::Unfinished;
+        rows.rot.start_from(rand::random_range(0..=rows.generations));
+        *lock(&rows.precoding) = Precoding::Unfinished;
         reserved?;
     }
     let mut backoff = Backoff::new();
-    while object.rot.count() > 0 {
+    while rows.rot.count() > 0 {
         let mend = |generation| async move {
-            let (copy, _turn) = (object.clone(), turns.acquire().await);
-            blocking(move || mend(&copy, generation)).await
+            let (copy, rows, _turn) = (object.clone(), rows.clone(), turns.acquire().await);
+            blocking(move || mend(&copy, &rows, generation)).await
         };
-        let batch = stream::iter(object.rot.next(BATCH)).map(mend).buffer_unordered(MOST_AT_ONCE);
+        let batch = stream::iter(rows.rot.next(BATCH)).map(mend).buffer_unordered(MOST_AT_ONCE);
         let mut any_mended = false;
         for outcome in batch.collect::<Vec<_>>().await {
             match outcome {
@@ -100,21 +138,20 @@ async fn precode(object: &Arc<StoredObject>, turns: &Semaphore) -> std::io::Resu
         sleep(backoff.after(any_mended)).await;
     }
     if !was_sealed {
-        let copy = object.clone();
-        object.disk.turns.blocking(move || copy.files()?.precoded.seal()).await?;
+        with_file(|file| file.seal().map(|()| true)).await?;
         tracing::info!(object = %object.layout().object(), "precoded an object");
     }
-    *lock(&object.precoding) = Precoding::Sealed;
+    *lock(&rows.precoding) = Precoding::Sealed;
     Ok(())
 }
 
-fn mend(object: &StoredObject, generation: Generation) -> Result<(), NotPrecoded> {
-    let files = object.files().map_err(NotPrecoded::Disk)?;
-    if !files.precoded.is_sound(generation) {
-        files.precoded.precode(generation, |block, buffer| object.read_in_bulk(block, buffer))?;
-        object.disk.mended_generations.fetch_add(object.is_precoded().into(), Relaxed);
+fn mend(object: &StoredObject, rows: &RowSet, generation: Generation) -> Result<(), NotPrecoded> {
+    let file = object.precoded_file(rows).map_err(NotPrecoded::Disk)?;
+    if !file.is_sound(generation) {
+        file.precode(generation, |block, buffer| object.read_in_bulk(block, buffer))?;
+        object.disk.mended_generations.fetch_add(rows.is_sealed().into(), Relaxed);
     }
-    object.rot.mended(generation);
+    rows.rot.mended(generation);
     Ok(())
 }
 
@@ -126,7 +163,6 @@ mod tests {
 
     use tempfile::TempDir;
     use tidecast_wire::code::{FIRST_CODED_ROW, Precoded, ROW_BYTES};
-    use tidecast_wire::layout::Layout;
     use tokio_util::task::AbortOnDropHandle;
 
     use tidecast_wire::studio::CopyId;
@@ -152,14 +188,14 @@ mod tests {
                 out.copy_from_slice(&bytes[offset as usize..][..out.len()]);
                 Ok(())
             };
-            let layout = import(root.path(), length as u64, 16, &read).unwrap();
+            let layout = import(root.path(), length as u64, 16, &read).unwrap().in_long_runs();
             let path = precoded_path(root.path(), &layout);
             Self { truth: fs::read(&path).unwrap(), root, layout, path, bytes }
         }
 
         fn open(&self) -> Arc<StoredObject> {
             let disk = Arc::new(Disk::open(self.root.path()).unwrap());
-            Arc::new(StoredObject::open(disk, &CopyId::common(self.layout)).unwrap())
+            Arc::new(StoredObject::open(disk, &CopyId::common(self.layout.stored()), Some(&self.layout)).unwrap())
         }
 
         fn flip(&self, name: &str, offset: u64) {
@@ -176,7 +212,9 @@ mod tests {
     }
 
     async fn precode_all(object: &Arc<StoredObject>) {
-        precode(object, &Semaphore::new(2)).await.unwrap();
+        for rows in object.row_sets() {
+            precode(object, &rows, &Semaphore::new(2)).await.unwrap();
+        }
     }
 
     #[tokio::test]
@@ -190,16 +228,42 @@ mod tests {
                 File::options().write(true).open(&stored.path).unwrap().set_len(second + 9).unwrap()
             },
             // The power failed before the seal was written, and with a row half written.
-            &|| [0, second + 70_000].into_iter().for_each(|at| stored.flip("precoded-1", at)),
+            &|| [0, second + 70_000].into_iter().for_each(|at| stored.flip("precoded-1-runs-98", at)),
         ];
         for mishap in mishaps {
             mishap();
             let object = stored.open();
-            assert!(object.is_whole() && !object.is_precoded());
-            assert!(object.read_row(0, FIRST_CODED_ROW, Wait::ForDisk).is_err());
+            assert!(object.is_whole() && !object.is_precoded(&stored.layout));
+            assert!(object.read_row(&stored.layout, 0, FIRST_CODED_ROW, Wait::ForDisk).is_err());
             precode_all(&object).await;
-            assert!(object.is_precoded() && stored.is_right() && stored.open().is_precoded());
+            assert!(object.is_precoded(&stored.layout) && stored.is_right() && stored.open().is_precoded(&stored.layout));
         }
+    }
+
+    #[tokio::test]
+    async fn titles_of_one_object_in_two_layouts_each_get_only_their_own_rows() {
+        let stored = Stored::new(51_000_000);
+        let (object, layouts) = (stored.open(), [stored.layout, stored.layout.stored()]);
+        let row = |layout| object.read_row(layout, 1, FIRST_CODED_ROW, Wait::ForDisk).ok();
+        let truths = layouts.map(|it| Precoded::of(&it, &stored.bytes).row(1, FIRST_CODED_ROW));
+        assert_ne!(truths[0].bytes(), truths[1].bytes());
+        assert!(!object.is_precoded(&layouts[1]) && row(&layouts[1]).is_none());
+
+        // Even a sealed file under the other's name gives no row.
+        let strided = precoded_path(stored.root.path(), &layouts[1]);
+        fs::copy(&stored.path, &strided).unwrap();
+        let misled = stored.open();
+        assert!(misled.is_precoded(&layouts[1]));
+        assert!(misled.read_row(&layouts[1], 1, FIRST_CODED_ROW, Wait::ForDisk).is_err());
+
+        object.precode_for(&layouts[1]);
+        precode_all(&object).await;
+        assert_eq!(layouts.each_ref().map(row), truths.clone().map(Some));
+        assert!(layouts.iter().all(|layout| stored.open().is_precoded(layout)));
+
+        object.delete_row_set(&layouts[1]).unwrap();
+        assert_eq!(layouts.each_ref().map(row), [Some(truths[0].clone()), None]);
+        assert!(!strided.exists() && stored.is_right());
     }
 
     #[tokio::test]
@@ -209,7 +273,7 @@ mod tests {
         let start = precoded_offset(&stored.layout, 0);
         let rows = u64::from(Coding::new(&stored.layout).precoded_rows(0)) * ROW_BYTES as u64;
         let failures = || {
-            let read = |id| object.read_row(0, id, Wait::ForDisk).ok();
+            let read = |id| object.read_row(&stored.layout, 0, id, Wait::ForDisk).ok();
             let rows: Vec<_> = (FIRST_CODED_ROW..FIRST_CODED_ROW + 300).filter_map(read).collect();
             assert!(rows.iter().all(|row| *row == truth.row(0, row.id())));
             300 - rows.len()
@@ -248,9 +312,9 @@ mod tests {
             async move { precode_all(&object).await }
         }));
         object.damage.to_heal.notified().await;
-        assert!(object.damage.contains(1) && !object.is_precoded());
+        assert!(object.damage.contains(1) && !object.is_precoded(&stored.layout));
         stored.flip("data", 70_000);
         task.await.unwrap();
-        assert!(object.is_precoded() && stored.is_right());
+        assert!(object.is_precoded(&stored.layout) && stored.is_right());
     }
 }

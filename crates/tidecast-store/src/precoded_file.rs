@@ -3,7 +3,7 @@
 //! The file starts with a page that holds a seal once every generation is written and synced. Each
 //! generation then has an equal share: its rows end to end, and then their checks.
 //! The seal only saves a restart from reading it all, since every row that is used is checked.
-//! The bytes follow from the object alone, so writers need no lock, even in different processes.
+//! The bytes follow from the object and its runs alone, so writers need no lock, even in different processes.
 
 use std::fs::File;
 use std::io;
@@ -30,7 +30,7 @@ const ROWS_AT_ONCE: usize = 64;
 
 /// An open file of precoded rows. It may be empty, or have holes or rot.
 pub(crate) struct PrecodedFile {
-    layout: Layout,
+    pub layout: Layout,
     coding: Coding,
     pub file: File,
     precoder: OnceLock<Precoder>,
@@ -118,7 +118,7 @@ impl PrecodedFile {
     /// Whether every row of a generation matches its check.
     pub fn is_sound(&self, generation: Generation) -> bool {
         let Ok(checks) = self.read_checks(generation, Wait::ForDisk) else { return false };
-        let (object, start) = (self.layout.object(), precoded_offset(&self.layout, generation));
+        let (object, start) = ((&self.layout).into(), precoded_offset(&self.layout, generation));
         let mut buffer = vec![[0; ROW_BYTES]; ROWS_AT_ONCE.min(checks.len())];
         let firsts = (0_u16..).step_by(ROWS_AT_ONCE);
         checks.chunks(ROWS_AT_ONCE).zip(firsts).all(|(checks, first)| {
@@ -157,7 +157,7 @@ impl PrecodedFile {
     /// Precodes a generation of zeros in a new file, where its rows are zeros already.
     pub fn precode_zeros(&self, generation: Generation) -> io::Result<()> {
         let check =
-            |place| RowCheck::of(self.layout.object(), generation, place as u16, &[0; ROW_BYTES]);
+            |place| RowCheck::of((&self.layout).into(), generation, place as u16, &[0; ROW_BYTES]);
         self.write(
             generation,
             &[],

@@ -28,9 +28,7 @@ pub struct Replica {
 impl Store {
     /// Opens a relay's folder of objects, and the copies in it.
     pub fn of_relay(root: &Path, scrub_every: Option<Duration>) -> Result<Self, Error> {
-        let mut disk = Disk::open(root)?;
-        disk.folder.precodes = false;
-        Self::on_disk(disk, (EdgeId(0), root.to_owned(), false), scrub_every)
+        Self::on_disk(Disk::open(root)?, (EdgeId(0), root.to_owned(), false), scrub_every)
     }
 
     /// The copies of which it has any part.
@@ -41,7 +39,7 @@ impl Store {
     /// Opens a relay's copy of an object. A new one gets all its room at once.
     pub fn replica(&self, id: &CopyId) -> Result<Replica, Error> {
         let held = self.copy(id).is_none().then(|| BlockSet::empty(id.layout.blocks()));
-        let object = self.hold_now(id)?.object.clone();
+        let object = self.hold_now(id, None)?.object.clone();
         Ok(Replica { store: self.clone(), object, held: held.into() })
     }
 

@@ -3,7 +3,6 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidecast_wire::code::Coding;
 use tidecast_wire::ids::BlockIndex;
 use tokio::sync::{Mutex, Semaphore};
 use tokio::time::{Instant, sleep};
@@ -50,10 +49,7 @@ impl Routine {
 /// Checks the whole copy each time a reader finds new rot, for ever.
 pub(crate) async fn follow_readers(object: &Arc<StoredObject>, turns: &Semaphore) {
     loop {
-        tokio::select! {
-            () = object.damage.to_scrub.notified() => {}
-            () = object.rot.to_scrub.notified() => {}
-        }
+        object.to_scrub.notified().await;
         tracing::warn!(object = %object.layout().object(), "found rot, so checking the whole copy");
         let turn = turns.acquire().await;
         check_all(object, drop).await;
@@ -76,15 +72,17 @@ pub(crate) async fn check_all(object: &Arc<StoredObject>, progress: impl Fn(Bloc
         .await;
         progress(end);
     }
-    for generation in (0..Coding::new(&layout).generations()).take_while(|_| object.is_precoded()) {
-        let copy = object.clone();
-        let is_sound = move || match copy.files() {
-            Ok(files) => files.precoded.is_sound(generation),
-            Err(cause) => is_shortage(&cause),
-        };
-        if !paced(object, &mut owed, is_sound).await {
-            object.rot.found_by_scrub(generation);
-            generations += 1;
+    for rows in object.row_sets() {
+        for generation in (0..rows.generations).take_while(|_| rows.is_sealed()) {
+            let (copy, its_rows) = (object.clone(), rows.clone());
+            let is_sound = move || match copy.precoded_file(&its_rows) {
+                Ok(file) => file.is_sound(generation),
+                Err(cause) => is_shortage(&cause),
+            };
+            if !paced(object, &mut owed, is_sound).await {
+                rows.rot.found_by_scrub(generation);
+                generations += 1;
+            }
         }
     }
     if blocks + generations > 0 {

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use tidecast_fleet::Fleet;
 use tidecast_trust::EdgeConfig;
 use tidecast_wire::ids::{BlockIndex, EdgeId};
+use tidecast_wire::layout::Layout;
 use tidecast_wire::studio::CopyId;
 use tokio::sync::{Notify, Semaphore, watch};
 
@@ -129,7 +130,7 @@ impl Store {
         }));
         for id in store.0.disk.folder.list()? {
             // One unusable copy must not keep the edge from serving the others.
-            if let Err(error) = store.hold_now(&id) {
+            if let Err(error) = store.hold_now(&id, None) {
                 tracing::error!(object = %id.layout.object(), %error, "can't open a stored object");
             }
         }
@@ -174,7 +175,13 @@ impl Store {
     /// it, and keeps it while the [`Hold`] lives.
     pub async fn hold(&self, id: CopyId) -> Result<Hold, Error> {
         let store = self.clone();
-        self.0.disk.turns.blocking(move || store.hold_now(&id)).await
+        self.0.disk.turns.blocking(move || store.hold_now(&id, None)).await
+    }
+
+    /// The same for a [title's copy](tidecast_wire::catalogue::Title::copy), which it also precodes for that layout.
+    pub async fn hold_precoded(&self, title: CopyId) -> Result<Hold, Error> {
+        let store = self.clone();
+        self.0.disk.turns.blocking(move || store.hold_now(&title.stored(), Some(title.layout))).await
     }
 
     /// Counts what the store has.
@@ -213,7 +220,7 @@ impl Store {
         lock(&self.0.entries)
     }
 
-    pub(crate) fn hold_now(&self, id: &CopyId) -> Result<Hold, Error> {
+    pub(crate) fn hold_now(&self, id: &CopyId, title: Option<Layout>) -> Result<Hold, Error> {
         let _reshaping = lock(&self.0.reshaping);
         let known = self.copy(id).inspect(|object| object.reopen());
         // A publish gets a fresh try at a copy that has failed, without waiting for the upkeep.
@@ -221,17 +228,19 @@ impl Store {
         let object = match known {
             Some(object) if is_held || !matches!(object.holding(), Holding::Failed(_)) => object,
             _ => {
-                let object = Arc::new(StoredObject::open(self.0.disk.clone(), id)?);
+                let object = Arc::new(StoredObject::open(self.0.disk.clone(), id, title.as_ref())?);
                 let retention = Retention::new(object.is_whole());
                 let entry = Entry { object: object.clone(), holds: 0, retention, is_listed: false };
                 self.entries().insert(*id, entry);
                 object
             }
         };
+        title.inspect(|title| object.precode_for(title));
         self.entries().entry(*id).and_modify(|entry| entry.holds += 1);
         // The publish is about to bring whatever is lost.
         self.0.disk.searches.end(id);
         self.0.changed.notify_one();
-        Ok(Hold { store: self.clone(), object })
+        let rows = title.and_then(|title| object.row_set(&title));
+        Ok(Hold { store: self.clone(), object, rows })
     }
 }

@@ -5,7 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidecast_fleet::Fleet;
+use tidecast_wire::catalogue::Title;
 use tidecast_wire::ids::ObjectId;
+use tidecast_wire::layout::Layout;
 use tidecast_wire::studio::{CopyId, StudioId};
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep};
@@ -56,6 +58,9 @@ struct Upkeep {
 struct Needs {
     /// What it must have a copy of.
     listed: HashSet<CopyId>,
+    /// The same with their titles' [coded](Layout::coded) layouts, and those that only withdrawn titles have.
+    precoded: HashSet<CopyId>,
+    outdated: HashSet<CopyId>,
     /// What it must keep a whole copy of. One that only votes now may have the last.
     wanted: HashSet<(Option<StudioId>, ObjectId)>,
     withdrawn: HashSet<CopyId>,
@@ -68,8 +73,13 @@ impl Needs {
         let keeps_titles =
             !status.only_votes || fleet.catalogue().borrow().edges.contains_key(&status.edge);
         let wanted = || outlook.wanted().map(|(_, title)| title.copy().stored());
+        let coded = |title: &Title| CopyId { layout: title.layout.coded(), ..title.copy() };
+        let in_use = HashSet::from_iter(outlook.wanted().map(|(_, title)| coded(title)));
+        let outdated = outlook.withdrawn().map(|title| coded(title));
         Self {
             listed: wanted().filter(|_| keeps_titles).collect(),
+            outdated: outdated.filter(|it| outlook.is_complete && !in_use.contains(it)).collect(),
+            precoded: if keeps_titles { in_use } else { HashSet::new() },
             wanted: wanted().map(|id| (id.studio, id.layout.object())).collect(),
             withdrawn: outlook.withdrawn().map(|title| title.copy().stored()).collect(),
             is_complete: outlook.is_complete,
@@ -94,13 +104,19 @@ impl Needs {
 impl Upkeep {
     async fn step(&mut self, needs: &Needs) {
         let listed = &needs.listed;
-        for id in listed {
-            if self.store.copy(id).is_none()
-                && self.failed.get(id).is_none_or(|(_, retry_at)| *retry_at <= Instant::now())
-                && let Err(error) = self.store.hold(*id).await
+        for title in &needs.precoded {
+            let id = &title.stored();
+            if let Some(copy) = self.store.copy(id) {
+                copy.precode_for(&title.layout);
+            } else if self.failed.get(id).is_none_or(|(_, retry_at)| *retry_at <= Instant::now())
+                && let Err(error) = self.store.hold_precoded(*title).await
             {
                 self.give_up_for_now(id, &error.to_string());
             }
+        }
+
+        for title in needs.outdated.iter().filter(|title| listed.contains(&title.stored())) {
+            self.free_rows(title).await;
         }
 
         let mut spent = Vec::new();
@@ -132,7 +148,7 @@ impl Upkeep {
         let is_growing = |id| self.store.copy(&id).is_some_and(|c| c.held_blocks() > 0);
         self.failed.retain(|id, _| listed.contains(id) && !is_growing(*id));
         let not_precoded =
-            self.tasks.values().filter_map(|(object, _)| match &*lock(&object.precoding) {
+            self.tasks.values().flat_map(|(object, _)| object.row_sets()).filter_map(|rows| match &*lock(&rows.precoding) {
                 Precoding::Failed(cause) => Some(cause.clone()),
                 _ => None,
             });
@@ -154,10 +170,25 @@ impl Upkeep {
         }
     }
 
+    /// Deletes a withdrawn title's precoded rows, from a copy that stays for a title with other runs.
+    async fn free_rows(&self, title: &CopyId) {
+        let (store, id, layout) = (self.store.clone(), title.stored(), title.layout);
+        let Some(copy) = store.copy(&id).filter(|it| it.row_set(&layout).is_some()) else { return };
+        if let Err(error) = blocking(move || delete_rows_unless_held(&store, &copy, &layout)).await {
+            tracing::error!(object = %layout.object(), %error, "can't free precoded rows");
+        }
+    }
+
     fn give_up_for_now(&mut self, id: &CopyId, reason: &str) {
         tracing::error!(object = %id.layout.object(), reason, "can't store an object");
         self.failed.insert(*id, (reason.to_owned(), Instant::now() + RETRY));
     }
+}
+
+fn delete_rows_unless_held(store: &Store, copy: &StoredObject, layout: &Layout) -> std::io::Result<()> {
+    let _reshaping = lock(&store.0.reshaping);
+    let is_held = store.entries().get(&copy.id()).is_some_and(|entry| entry.holds > 0);
+    if is_held { Ok(()) } else { copy.delete_row_set(layout) }
 }
 
 /// Earlier deletions may have taken long, so this asks for the `verdict` only once no publish can begin.
@@ -205,8 +236,6 @@ async fn tend(store: Store, object: Arc<StoredObject>, peers: Peers, turns: Arc<
 
 #[cfg(test)]
 mod tests {
-    use tidecast_wire::layout::Layout;
-
     use super::*;
 
     #[tokio::test(start_paused = true)]
@@ -214,7 +243,7 @@ mod tests {
         let folder = tempfile::tempdir().unwrap();
         let store = Store::of_relay(folder.path(), None).unwrap();
         let id = CopyId::common(Layout::new(ObjectId([1; 32]), 1 << 20, 16).unwrap());
-        let object = store.hold_now(&id).unwrap().object.clone();
+        let object = store.hold_now(&id, None).unwrap().object.clone();
         sleep(Duration::from_secs(60)).await;
         for (listing, stays) in [(Listing::Listed, true), (Listing::Withdrawn, false)] {
             let verdict = || {

@@ -8,7 +8,7 @@ use std::ops::{Range, RangeInclusive};
 use minicbor::{Decode, Decoder, Encode, Encoder, decode, encode};
 use serde::{Deserialize, Serialize};
 
-use crate::code::ROW_BYTES;
+use crate::code::{Coding, MAX_RUN_SPANS, ROW_BYTES};
 use crate::ids::{BlockIndex, ObjectId};
 use crate::mtu::{Mtu, MtuError};
 use crate::tesla::ChainKey;
@@ -28,7 +28,7 @@ pub const IP_UDP_OVERHEAD: usize = 28;
 /// The largest UDP payload that fits an MTU of 1500 over IPv6.
 pub const MAX_UDP_PAYLOAD: usize = 1452;
 
-/// An object's identity and length, and the sizes of its blocks and symbols.
+/// An object's identity and length, the sizes of its blocks and symbols, and the length of its runs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(try_from = "LayoutFields", into = "LayoutFields")]
 pub struct Layout {
@@ -38,6 +38,7 @@ pub struct Layout {
     mtu: Mtu,
     columns: u8,
     symbol_size: u16,
+    run_spans: u8,
 }
 
 /// Why an object can't be laid out.
@@ -52,13 +53,16 @@ pub enum LayoutError {
     /// The block size is out of range, or too small for an object this large.
     #[error("blocks of 2^{0} bytes don't suit this object")]
     BlockSize(u8),
+    /// Its runs are empty, or longer than any generation.
+    #[error("a run has 1 to {MAX_RUN_SPANS} spans, and these have {0}")]
+    RunSpans(u8),
     /// The MTU is out of range.
     #[error(transparent)]
     Mtu(#[from] MtuError),
 }
 
 impl Layout {
-    /// Checks the limits and works out the symbol size for the default MTU.
+    /// Checks the limits and works out the symbol size for the default MTU. Its runs have one span.
     pub fn new(object: ObjectId, length: u64, block_log2: u8) -> Result<Self, LayoutError> {
         // An empty object has no block to prove, so its hash is checked here.
         if length == 0 && object != ObjectId::of_nothing() {
@@ -71,7 +75,8 @@ impl Layout {
             return Err(LayoutError::BlockSize(block_log2));
         }
         let mtu = Mtu::DEFAULT;
-        Ok(Self { object, length, block_log2, mtu, columns: 0, symbol_size: 0 }.with_mtu(mtu))
+        let (columns, symbol_size, run_spans) = (0, 0, 1);
+        Ok(Self { object, length, block_log2, mtu, columns, symbol_size, run_spans }.with_mtu(mtu))
     }
 
     /// The same blocks, in symbols for another MTU.
@@ -82,10 +87,42 @@ impl Layout {
         Self { mtu, columns: columns as u8, symbol_size, ..self }
     }
 
-    /// The layout by which edges' stores and consoles' sinks know the object. What is on disk does
-    /// not depend on the MTU, so this is the same for all of them.
+    /// The same blocks, dealt to the generations in runs of so many spans.
+    pub fn with_run_spans(self, run_spans: u8) -> Result<Self, LayoutError> {
+        if !(1..=MAX_RUN_SPANS).contains(&run_spans) {
+            return Err(LayoutError::RunSpans(run_spans));
+        }
+        Ok(Self { run_spans, ..self })
+    }
+
+    /// The same blocks, with each generation in one run, as new titles have them.
+    ///
+    /// An object of one generation is in one run anyway. It keeps runs of one span, which version 0.6 can follow.
+    pub fn in_long_runs(self) -> Self {
+        let coding = Coding::new(&self);
+        let spans = if coding.generations() > 1 { coding.spans_of(0).len() } else { 1 };
+        Self { run_spans: spans as u8, ..self }
+    }
+
+    /// The layout by which edges' stores and consoles' sinks know the object. Its blocks depend on
+    /// neither the MTU nor the runs, so this is the same for all of them.
     pub fn stored(self) -> Self {
+        Self { run_spans: 1, ..self.with_mtu(Mtu::DEFAULT) }
+    }
+
+    /// The layout by which its coded rows are known. They depend on the runs, but not on the MTU.
+    pub fn coded(self) -> Self {
         self.with_mtu(Mtu::DEFAULT)
+    }
+
+    /// How many consecutive spans each generation is dealt in its turn. Before version 0.7 it was always 1.
+    pub fn run_spans(&self) -> u8 {
+        self.run_spans
+    }
+
+    /// Whether it has runs that version 0.6 would take for single spans.
+    pub fn has_long_runs(&self) -> bool {
+        self.run_spans > 1
     }
 
     /// The MTU that its packets fit.
@@ -177,21 +214,28 @@ struct LayoutFields {
     /// The MTU that its packets fit.
     #[n(3)]
     mtu: u16,
+    /// The spans in each run, unless that is 1.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[n(4)]
+    run_spans: Option<u8>,
 }
 
 impl TryFrom<LayoutFields> for Layout {
     type Error = LayoutError;
 
     fn try_from(
-        LayoutFields { object, length, block_log2, mtu }: LayoutFields,
+        LayoutFields { object, length, block_log2, mtu, run_spans }: LayoutFields,
     ) -> Result<Self, LayoutError> {
-        Ok(Self::new(object, length, block_log2)?.with_mtu(i64::from(mtu).try_into()?))
+        let layout = Self::new(object, length, block_log2)?.with_mtu(i64::from(mtu).try_into()?);
+        layout.with_run_spans(run_spans.unwrap_or(1))
     }
 }
 
 impl From<Layout> for LayoutFields {
-    fn from(Layout { object, length, block_log2, mtu, .. }: Layout) -> Self {
-        Self { object, length, block_log2, mtu: mtu.bytes() }
+    fn from(layout: Layout) -> Self {
+        let Layout { object, length, block_log2, mtu, run_spans, .. } = layout;
+        let run_spans = layout.has_long_runs().then_some(run_spans);
+        Self { object, length, block_log2, mtu: mtu.bytes(), run_spans }
     }
 }
 

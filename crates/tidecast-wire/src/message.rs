@@ -131,6 +131,9 @@ pub enum Request {
         /// build is a version of that.
         #[n(22)]
         installed: Option<Name>,
+        /// Set if it knows [runs](Layout::run_spans). Version 0.6 would skip their length, and fail every proof.
+        #[n(24)]
+        knows_runs: Option<bool>,
     },
     /// Asks for a channel's announcement, keys and `MC_JOIN`.
     #[n(1)]

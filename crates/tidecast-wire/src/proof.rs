@@ -10,7 +10,6 @@ use blake3::hazmat::{self, HasherExt, Mode};
 
 use crate::ids::{BlockIndex, ObjectId};
 use crate::layout::Layout;
-use crate::mtu::Mtu;
 
 /// A node of the tree below the root: a BLAKE3 chaining value.
 pub type Node = [u8; 32];
@@ -61,9 +60,10 @@ impl ProvenBlock {
         Self { layout: *layout, index, bytes }
     }
 
-    /// The same block, as one of the layout with another MTU.
-    pub fn with_mtu(self, mtu: Mtu) -> Self {
-        Self { layout: self.layout.with_mtu(mtu), ..self }
+    /// The same block, as one of a layout with another MTU or other runs.
+    pub fn in_layout(self, layout: Layout) -> Self {
+        assert_eq!(layout.stored(), self.layout.stored(), "the layout has other blocks");
+        Self { layout, ..self }
     }
 
     /// The object that it belongs to.

@@ -204,8 +204,9 @@ fn a_precoded_row_that_changed_or_moved_makes_no_row() {
             (row, RowCheck(check.0 ^ 1)),
             (&[0; ROW_BYTES], RowCheck(0)),
             stored(victim.checked_sub(1).unwrap_or(1)),
-            (row, RowCheck::of(layout.object(), 1, victim, row)),
-            (row, RowCheck::of(ObjectId([1; 32]), 0, victim, row)),
+            (row, RowCheck::of((&layout).into(), 1, victim, row)),
+            (row, RowCheck::of((&Layout::new(ObjectId([1; 32]), 1, 14).unwrap()).into(), 0, victim, row)),
+(row, RowCheck::of((&layout.with_run_spans(2).unwrap()).into(), 0, victim, row)),
         ] {
             assert_eq!(
                 sum.make(|place| if place == victim { wrong } else { stored(place) }),
@@ -219,28 +220,39 @@ fn a_precoded_row_that_changed_or_moved_makes_no_row() {
 fn generations_share_out_every_row_once_and_nearly_equally() {
     let random = &mut StdRng::seed_from_u64(2);
     let edges = [1, 48 << 20, (48 << 20) + 1, 1 << 30, (1 << 30) + 1, MAX_OBJECT_BYTES];
-    let drawn = (0..100).map(|_| 2_f64.powf(random.random_range(10.0..34.0)) as u64);
+    let drawn = Vec::from_iter((0..100).map(|_| 2_f64.powf(random.random_range(10.0..34.0)) as u64));
     for length in edges.into_iter().chain(drawn) {
         let layout =
             (14..).find_map(|log2| Layout::new(ObjectId([0; 32]), length, log2).ok()).unwrap();
-        let (coding, mut blocks) = (Coding::new(&layout), 0);
-        for generation in 0..coding.generations() {
-            let mut next = 0;
-            for block in coding.blocks(generation) {
-                assert_eq!(
-                    (coding.generation_of(block), coding.rows_of(block).start),
-                    (generation, next)
-                );
-                (next, blocks) = (next + coding.rows_in(block), blocks + 1);
-            }
-            assert_eq!(next, coding.rows(generation));
-            assert!(next <= coding.rows(0) && coding.rows(0) <= MAX_ROWS);
-        }
-        assert_eq!(blocks, layout.blocks());
-        let sent = f64::from(coding.generations() * coding.rows(0));
-        assert!(sent <= 1.015 * length.div_ceil(ROW_BYTES as u64) as f64, "{length} bytes");
+        let drawn = layout.with_run_spans(random.random_range(2..=MAX_RUN_SPANS)).unwrap();
+        let [strided, _, long] = [layout, drawn, layout.in_long_runs()].map(checked_coding);
+        let in_turn = |span| strided.generation_of(strided.blocks_in(span).start);
+        assert!((0..strided.spans()).all(|span| in_turn(span) == span % strided.generations()));
+        let runs = Vec::from_iter((0..long.generations()).flat_map(|it| long.runs(it)));
+        assert!(long.is_consecutive() && runs.len() == strided.generations() as usize);
+        assert!(runs.windows(2).all(|pair| pair[0].end == pair[1].start), "{length} bytes");
     }
     assert_eq!(Coding::new(&Layout::new(ObjectId::of_nothing(), 0, 14).unwrap()).generations(), 0);
+}
+
+fn checked_coding(layout: Layout) -> Coding {
+    let (coding, mut blocks) = (Coding::new(&layout), 0);
+    for generation in 0..coding.generations() {
+        let mut next = 0;
+        for block in coding.blocks(generation) {
+            assert_eq!((coding.generation_of(block), coding.rows_of(block).start), (generation, next));
+            (next, blocks) = (next + coding.rows_in(block), blocks + 1);
+        }
+        assert_eq!(next, coding.rows(generation));
+        assert!(next <= coding.rows(0) && coding.rows(0) <= MAX_ROWS);
+    }
+    assert_eq!(blocks, layout.blocks());
+    let mut in_turn = Vec::from_iter((0..coding.spans()).map(|place| coding.span_in_turn(place)));
+    in_turn.sort_unstable();
+    assert!(in_turn.into_iter().eq(0..coding.spans()));
+    let sent = f64::from(coding.generations() * coding.rows(0));
+    assert!(sent <= 1.015 * layout.length().div_ceil(ROW_BYTES as u64) as f64, "{layout:?}");
+    coding
 }
 
 /// The vectors in `docs/internals/code.md`.
@@ -252,7 +264,8 @@ fn the_format_is_as_documented() {
         let coding = Coding::new(&Layout::new(ObjectId([0; 32]), length, 18).unwrap());
         let (spans, generations) = (coding.spans(), coding.generations());
         let (first, last) = (coding.rows(0), coding.rows(generations - 1));
-        lines.push(format!("| {length} | {spans} | {generations} | {first} | {last} |"));
+        let run = Layout::new(ObjectId([0; 32]), length, 18).unwrap().in_long_runs().run_spans();
+        lines.push(format!("| {length} | {spans} | {generations} | {first} | {last} | {run} |"));
     }
     for rows in [1, 5, 32, 33, 1_000, 3_072] {
         let equations = Equations::new(rows);

@@ -1,7 +1,7 @@
 //! A coded row as the bytes that C stores.
 //!
 //! They are a version byte, the generation (4), the row's id (8), its symbol size (2), its columns (2),
-//! its symbols, and a checksum (8) that also covers the object's hash. Integers are big-endian.
+//! its symbols, and a checksum (8) that also covers the object's hash and runs. Integers are big-endian.
 
 use tidecast_wire::code::ReceivedRow;
 use tidecast_wire::layout::Layout;
@@ -20,7 +20,7 @@ pub(crate) fn write(layout: &Layout, row: &ReceivedRow, bytes: &mut Vec<u8>) {
     bytes.extend(checksum(layout, bytes));
 }
 
-/// Fills `row`, unless the bytes are damaged, or of another object or symbol size.
+/// Fills `row`, unless the bytes are damaged, or of another object, length of run or symbol size.
 pub(crate) fn read(layout: &Layout, bytes: &[u8], row: &mut ReceivedRow) -> Option<()> {
     let (bytes, _) = bytes.split_last_chunk().filter(|(it, sum)| checksum(layout, it) == **sum)?;
     let (generation, bytes) = bytes.strip_prefix(&[VERSION])?.split_first_chunk()?;
@@ -34,5 +34,7 @@ pub(crate) fn read(layout: &Layout, bytes: &[u8], row: &mut ReceivedRow) -> Opti
 }
 
 fn checksum(layout: &Layout, bytes: &[u8]) -> [u8; 8] {
-    (XxHash3_64::oneshot(bytes) ^ XxHash3_64::oneshot(&layout.object().0)).to_be_bytes()
+    // Runs of one span give the seed 0, with which version 0.6 wrote its rows.
+    let object = XxHash3_64::oneshot_with_seed(u64::from(layout.run_spans() - 1), &layout.object().0);
+    (XxHash3_64::oneshot(bytes) ^ object).to_be_bytes()
 }

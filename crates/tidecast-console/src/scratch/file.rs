@@ -48,7 +48,7 @@ pub struct ScratchFile {
 
 impl ScratchFile {
     /// Opens or creates `path`, and keeps the rows that it has of this object or of an earlier
-    /// version of the same length. A file that has no rows when this is dropped is deleted.
+    /// version of the same length and runs. A file that has no rows when this is dropped is deleted.
     ///
     /// It fails with [`io::ErrorKind::ResourceBusy`] if another download is using `path`.
     pub fn open(path: impl AsRef<Path>, layout: &Layout) -> io::Result<Self> {
@@ -101,7 +101,7 @@ impl ScratchFile {
     pub fn remove_leftover(path: impl AsRef<Path>, object: ObjectId) {
         if path.as_ref().exists()
             && let Ok(file) = WorkFile::lock(path.as_ref().to_owned())
-            && named_in(file.file()).is_some_and(|(named, _)| named == object)
+            && named_in(file.file()).is_some_and(|named| named.object == object)
         {
             let _leaves_it_lying_there = file.delete();
         }

@@ -6,7 +6,7 @@
 //!
 //! | Part | Fields |
 //! |---|---|
-//! | Header | [`MAGIC`], which ends in the version; the object's hash; its length (8) |
+//! | Header | [`MAGIC`], which ends in the version; the object's hash; the spans in a run, less one (1); its length (7) |
 //! | Tally | the region's bytes that it covers (4), and those that are old (4); a bit for each changed span (24); the symbol size (2); symbols in each column (4 each) |
 //! | Row header | [`MARKER`]; the row's id (8); its symbol size (2), columns (2) and length (2) |
 
@@ -31,11 +31,12 @@ pub const MAX_STORED_ROW: usize = ROW_HEADER_LEN + ROW_BYTES;
 /// Regions start at multiples of this.
 const ALIGNMENT: u64 = 1 << 20;
 
-/// Where an object's parts are in the file. It follows from the object's length alone.
+/// Where an object's parts are in the file. It follows from the object's length and runs alone.
 #[doc(hidden)]
 #[derive(Clone, Copy)]
 pub struct Format {
     length: u64,
+    run_spans: u8,
     pub hash_list: u64,
     first_region: u64,
     region_len: u64,
@@ -65,14 +66,36 @@ impl Tally {
     }
 }
 
-pub fn header(layout: &Layout) -> Vec<u8> {
-    sealed(0, [&MAGIC[..], &layout.object().0, &layout.length().to_be_bytes()].concat())
+/// What a file's rows are of.
+#[derive(Clone, Copy, PartialEq)]
+pub struct Header {
+    pub object: ObjectId,
+    pub length: u64,
+    run_spans: u8,
 }
 
-/// The hash and length of the object that an undamaged header names.
-pub fn read_header(bytes: &[u8; HEADER_LEN]) -> Option<(ObjectId, u64)> {
-    let (object, length) = opened(0, bytes)?.strip_prefix(MAGIC)?.split_first_chunk()?;
-    Some((ObjectId(*object), u64::from_be_bytes(length.try_into().ok()?)))
+impl Header {
+    pub fn of(layout: &Layout) -> Self {
+        Self { object: layout.object(), length: layout.length(), run_spans: layout.run_spans() }
+    }
+
+    /// An undamaged one.
+    pub fn read(bytes: &[u8; HEADER_LEN]) -> Option<Self> {
+        let (object, shape) = opened(0, bytes)?.strip_prefix(MAGIC)?.split_first_chunk()?;
+        let length = u64::from_be_bytes(shape.try_into().ok()?) & u64::MAX >> 8;
+        Some(Self { object: ObjectId(*object), length, run_spans: shape[0].checked_add(1)? })
+    }
+
+    /// Version 0.6 takes one with long runs for that of another object.
+    pub fn bytes(&self) -> Vec<u8> {
+        let shape = u64::from(self.run_spans - 1) << 56 | self.length;
+        sealed(0, [&MAGIC[..], &self.object.0, &shape.to_be_bytes()].concat())
+    }
+
+    /// Whether both objects have the same offsets in each generation.
+    pub fn is_dealt_like(&self, other: &Self) -> bool {
+        (self.length, self.run_spans) == (other.length, other.run_spans)
+    }
 }
 
 impl Format {
@@ -83,6 +106,7 @@ impl Format {
         let hash_list = Self::tally_offset(coding.generations());
         Self {
             length: layout.length(),
+            run_spans: layout.run_spans(),
             hash_list,
             first_region: (hash_list + 32 * u64::from(coding.spans())).next_multiple_of(ALIGNMENT),
             // The slack is for rows that rot, and takes no room until it is used.
@@ -170,7 +194,7 @@ impl Format {
 
     /// Makes bytes that were written for another place count as damaged.
     fn seed(&self, generation: Generation) -> u64 {
-        self.length << 24 | u64::from(generation)
+        self.length << 24 | u64::from(self.run_spans - 1) << 16 | u64::from(generation)
     }
 }
 

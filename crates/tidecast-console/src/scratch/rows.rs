@@ -15,43 +15,45 @@ use tidecast_wire::code::{HashList, OLD_ROW, ROW_BYTES};
 use tidecast_wire::pages::Pages;
 use tidecast_wire::proof::{NO_SIBLING, Node};
 
-use super::format::{self, Format, HEADER_LEN, Tally};
+use super::format::{self, Format, HEADER_LEN, Header, Tally};
 use super::region_file::RegionFile;
 use super::regions::Region;
 use super::scan::{PIECE, Scan};
 use super::{EachBatch, SymbolCounts, Threads, hotfix};
 use crate::work_file::{WorkFile, naming, next_data};
-use crate::{Generation, Layout, ObjectId, ReceivedRow, RowId, lock, room};
+use crate::{Generation, Layout, ReceivedRow, RowId, lock, room};
 
 pub struct Rows {
     pub store: Arc<RegionFile>,
+    header: Header,
     /// The hash list of the version that the rows are of, while that is not this one.
     old_hashes: Mutex<Option<HashList>>,
 }
 
 impl Rows {
-    /// Keeps the rows that `file` has of this object, or of an earlier version of the same length.
+    /// Keeps the rows that `file` has of this object, or of an earlier version of the same length and runs.
     pub fn open(file: WorkFile, layout: &Layout) -> io::Result<Self> {
         let named = named_in(file.file());
         let format = Format::new(layout);
-        let other = named.filter(|named| *named != (layout.object(), layout.length()));
+        let header = Header::of(layout);
+        let other = named.filter(|named| *named != header);
         let old_hashes =
-            other.filter(|(_, length)| *length == layout.length()).and_then(|(object, length)| {
+            other.filter(|other| other.is_dealt_like(&header)).and_then(|old| {
                 let mut nodes = vec![NO_SIBLING; HashList::len_of(layout)];
                 file.file().read_exact_at(nodes.as_flattened_mut(), format.hash_list).ok()?;
-                let old = Layout::new(object, length, layout.block_log2()).ok()?;
+                let old = Layout::new(old.object, old.length, layout.block_log2()).ok()?;
                 HashList::prove(&old, nodes).ok().filter(|list| !list.nodes().is_empty())
             });
         if other.is_some() && old_hashes.is_none() {
             file.file().set_len(0).map_err(naming("can't empty", file.path()))?;
             file.sync()?;
         }
-        let rows =
-            Self { store: RegionFile::new(file, layout).into(), old_hashes: old_hashes.into() };
+        let store = RegionFile::new(file, layout).into();
+        let rows = Self { store, header, old_hashes: old_hashes.into() };
         let mut buffer = Pages::new(PIECE);
         (0..rows.store.coding.generations()).for_each(|it| rows.recover(it, &mut buffer));
         if !rows.has_old_rows() && (named.is_none() || other.is_some()) {
-            rows.store.write(&format::header(layout), 0)?;
+            rows.store.write(&header.bytes(), 0)?;
         }
         Ok(rows)
     }
@@ -204,7 +206,7 @@ impl Rows {
         }
         self.store.sync()?;
         self.file().sync()?;
-        self.store.write(&format::header(new.layout()), 0)?;
+        self.store.write(&self.header.bytes(), 0)?;
         self.file().sync()?;
         self.store.write(new.nodes().as_flattened(), self.store.format.hash_list)?;
         self.file().sync()
@@ -250,8 +252,8 @@ impl Rows {
     }
 }
 
-/// The hash and length of the object that a file has rows of.
-pub fn named_in(file: &File) -> Option<(ObjectId, u64)> {
+/// What a file has rows of.
+pub fn named_in(file: &File) -> Option<Header> {
     let mut header = [0; HEADER_LEN];
-    file.read_exact_at(&mut header, 0).ok().and(format::read_header(&header))
+    file.read_exact_at(&mut header, 0).ok().and(Header::read(&header))
 }

@@ -39,6 +39,15 @@ impl Title {
 
     pub fn of(bytes: Vec<u8>) -> Self {
         let layout = Layout::new(lone_block_hash(&bytes), bytes.len() as u64, 16).unwrap();
+        Self::laid_out(bytes, layout.in_long_runs())
+    }
+
+    /// The same object as version 0.6 published it.
+    pub fn in_strides(&self) -> Self {
+        Self::laid_out(self.bytes.clone(), self.layout.stored())
+    }
+
+    fn laid_out(bytes: Vec<u8>, layout: Layout) -> Self {
         let hashes = HashList::of(&layout, &bytes).unwrap().into();
         let (coding, precoded) = (Coding::new(&layout), Precoded::of(&layout, &bytes));
         Self { bytes, layout, coding, precoded, hashes, blocks: OnceLock::new() }

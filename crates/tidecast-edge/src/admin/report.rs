@@ -129,8 +129,8 @@ impl EdgeReport {
         let (status, catalogue) = (fleet.status(), fleet.catalogue().borrow().clone());
         let outlook = fleet.outlook();
         let titles_lacking = (outlook.wanted().filter(|_| !status.only_votes))
-            .map(|(_, title)| store.object(&title.copy().stored()))
-            .filter(|copy| !copy.as_ref().is_some_and(|copy| copy.is_precoded()))
+            .map(|(_, title)| (store.object(&title.copy().stored()), title.layout))
+            .filter(|(copy, layout)| !copy.as_ref().is_some_and(|copy| copy.is_precoded(layout)))
             .count();
         let faults = stats.faults.causes();
         let certificate = fleet.credentials().certificate();

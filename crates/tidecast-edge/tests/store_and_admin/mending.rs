@@ -43,7 +43,7 @@ fn precoded_rows_are_ready_at_publishing_and_come_back_after_rot_or_deletion() {
     );
     let makes_every_row = || {
         (FIRST_CODED_ROW..FIRST_CODED_ROW + 500).all(|id| {
-            let row = object.read_row(0, id, Wait::ForDisk);
+            let row = object.read_row(&layout, 0, id, Wait::ForDisk);
             row.inspect(|row| assert_eq!(*row, truth.row(0, id))).is_ok()
         })
     };

@@ -50,7 +50,7 @@ fn format_of_map(map: &NetworkMap) -> Format {
 fn format_of_title(title: &Title) -> Format {
     let Title {
         number: _,
-        layout: _,
+        layout,
         plan: _,
         incarnation: _,
         reference: _,
@@ -59,7 +59,7 @@ fn format_of_title(title: &Title) -> Format {
         withdrawn: _,
         studio,
     } = title;
-    if studio.is_some() { Format::V0_7 } else { Format::V0_6 }
+    if studio.is_some() || layout.has_long_runs() { Format::V0_7 } else { Format::V0_6 }
 }
 
 impl Intent {

@@ -162,7 +162,11 @@ impl Sink for CheckingSink<'_> {
         }
         let mut held = BlockSet::empty(layout.blocks());
         let at_start = layout.length().saturating_sub(self.lacks) >> layout.block_log2();
-        (0..at_start as u32).for_each(|block| _ = held.insert(block));
+        let coding = Coding::new(&layout.in_long_runs());
+        for generation in 0..coding.generations() {
+            let share = at_start as usize / coding.generations() as usize;
+            coding.blocks(generation).take(share).for_each(|block| _ = held.insert(block));
+        }
         event_log::read(self.path, 0, |_, note| {
             if let LogEntry::Block { index, .. } = note {
                 held.insert(index);

@@ -36,6 +36,8 @@ pub(crate) struct Fetches {
     left_at_relay: Option<(Source, BTreeSet<BlockIndex>)>,
     /// Where the search for blocks to order goes on.
     cursor: BlockIndex,
+    /// The same among spans that are taken from the generations in turn.
+    turn: u32,
     resting_until: Time,
     from_edge: Assembly,
     spare: Vec<u8>,
@@ -69,6 +71,7 @@ impl Fetches {
             unsent: Vec::new(),
             left_at_relay: None,
             cursor: 0,
+            turn: 0,
             resting_until: Time::default(),
             from_edge: Assembly::default(),
             spare: Vec::new(),
@@ -161,6 +164,27 @@ impl Fetches {
                     self.order(block, ledger);
                 }
                 (range.start, self.cursor) = (block + 1, block + 1);
+            }
+        }
+    }
+
+    /// The same with a span of each generation in turn. A channel gives every generation an equal
+    /// share, so blocks save it time only as far as they go to all alike.
+    pub fn order_evenly(&mut self, most: usize, ledger: &Ledger) {
+        let (coding, start, goal) = (&ledger.coding, self.turn, self.on_order() + most);
+        if (0..coding.generations()).all(|generation| !self.lacks(generation, ledger)) {
+            return;
+        }
+        (0..coding.generations()).for_each(|it| self.order_changed(it, goal, ledger));
+        for turn in (start..coding.spans()).chain(0..start) {
+            self.turn = turn;
+            for block in coding.blocks_in(coding.span_in_turn(turn)) {
+                if self.on_order() >= goal {
+                    return;
+                }
+                if !ledger.have().contains(block) && self.lacks(coding.generation_of(block), ledger) {
+                    self.order(block, ledger);
+                }
             }
         }
     }

@@ -28,12 +28,12 @@ impl DownloadState {
             None if self
                 .offer
                 .as_ref()
-                .is_some_and(|(_, first)| first.layout.stored() == offer.layout.stored()) =>
+                .is_some_and(|(_, first)| first.layout.coded() == offer.layout.coded()) =>
             {
                 self.offer = Some((now, offer))
             }
             None => self.refused(now, Refusal::Replaced, Duration::ZERO),
-            Some(transfer) if transfer.layout.stored() != offer.layout.stored() => {
+            Some(transfer) if transfer.layout.coded() != offer.layout.coded() => {
                 self.refused(now, Refusal::Replaced, Duration::ZERO);
             }
             Some(transfer) => {

@@ -31,6 +31,7 @@ impl DownloadState {
             only_looks: self.wanted.is_none.then_some(true),
             wants_proof: grace.is_under_way.and(Some(true)),
             installed: self.installed.clone(),
+            knows_runs: Some(true),
         }
     }
 

@@ -65,7 +65,11 @@ impl Transfer {
             let block = self.ledger.overtake_decodes();
             block.into_iter().for_each(|block| self.fetches.order(block, &self.ledger));
         } else if self.is_by_unicast && room > 0 {
-            self.fetches.order_any(room, &self.ledger);
+            // A channel that has been heard may come back. Otherwise the disk and an install gain from the order.
+            match self.account.channel_packets > 0 && allowed.multicast {
+                true => self.fetches.order_evenly(room, &self.ledger),
+                false => self.fetches.order_any(room, &self.ledger),
+            }
         } else if wanted.has_line() && room > 0 {
             self.fetches.order_leftovers(room, &self.ledger);
             // The edge then owes it a block or a refusal.

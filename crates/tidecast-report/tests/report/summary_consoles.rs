@@ -106,7 +106,8 @@ fn each_whole_console_has_a_twin_and_only_slow_lines_start_part_way() {
 fn a_title_that_is_partly_filled_has_its_seeded_bytes_there_and_zeros_elsewhere() {
     let [full, part] = [1.0, 0.25].map(|it| ObjectBytes::seeded(1, "patch", 48 << 30).filled(it));
     let (mut seeded, mut piece) = (0, [0; 64]);
-    for offset in (1..=900).map(|span| (span << 20) - 32) {
+    // Each piece lies across the border of two generations.
+    for offset in (1..=900).map(|generation| generation * (48 << 20) - 32) {
         part.fill(offset, &mut piece).unwrap();
         for (at, half) in [offset, offset + 32].into_iter().zip(piece.chunks(32)) {
             let is_seeded = full.differing(at, half).unwrap() == 0;

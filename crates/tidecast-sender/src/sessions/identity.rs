@@ -5,7 +5,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidecast_wire::catalogue::Catalogue;
+use tidecast_wire::catalogue::{Catalogue, Title};
 use tidecast_wire::grace::GraceProof;
 use tidecast_wire::ids::{ConsoleId, Name};
 use tidecast_wire::key_pass::{Seat, Terms};
@@ -39,6 +39,8 @@ pub(super) struct Identity {
     cover: Option<Arc<Vec<Name>>>,
     /// The most channels that its program can follow.
     pub max_channels: u8,
+    /// Whether that program can decode a title that has long runs.
+    knows_runs: bool,
     /// Whether it has said that it wants only the offer.
     pub only_looks: bool,
     /// Whether it has asked for the proof of its grace with the offer.
@@ -117,6 +119,7 @@ impl Identity {
             branch,
             cover,
             max_channels,
+            knows_runs: false,
             only_looks: false,
             wants_proof: false,
             installed: None,
@@ -148,6 +151,7 @@ impl Identity {
             branch,
             cover: terms.branch.clone().map(|it| vec![it].into()),
             max_channels: DEFAULT_MAX_CHANNELS,
+            knows_runs: true,
             only_looks: false,
             wants_proof: false,
             installed: None,
@@ -173,6 +177,15 @@ impl Identity {
     pub fn following(self, max_channels: Option<u8>, [only_looks, wants_proof]: [bool; 2]) -> Self {
         let max_channels = max_channels.unwrap_or(self.max_channels);
         Self { max_channels, only_looks, wants_proof, ..self }
+    }
+
+    pub fn knowing_runs(self, knows_runs: bool) -> Self {
+        Self { knows_runs, ..self }
+    }
+
+    /// The most channels that it may be offered of a title. With none, it gets the title by unicast.
+    pub fn most_channels_of(&self, title: &Title) -> u8 {
+        if self.knows_runs || !title.layout.has_long_runs() { self.max_channels } else { 0 }
     }
 
     pub fn having(self, installed: Option<Name>) -> Self {

@@ -152,7 +152,7 @@ impl Session {
         let channel_status = session.channel_status(moment);
         tell(ToConsole::Own(Notice::Offer(Box::new(Offer {
             layout: session.grants.title().layout,
-            plan: session.grants.title().plan.within(session.identity.max_channels),
+            plan: session.grants.title().plan.within(session.most_channels()),
             slowest_line_bps: lines.slowest_line_bps,
             fastest_line_bps: lines.fastest_line_bps,
             edges: edges(moment, address),
@@ -161,6 +161,10 @@ impl Session {
             lineage,
         }))));
         session
+    }
+
+    fn most_channels(&self) -> u8 {
+        self.identity.most_channels_of(self.grants.title())
     }
 
     /// Gives back all that the console counted for, and logs how its download ended here.

@@ -230,6 +230,7 @@ impl SessionTable {
                     only_looks,
                     wants_proof,
                     installed,
+                    knows_runs,
                 }),
             ) => {
                 self.fleet_view = self.shared.fleet_view();
@@ -244,7 +245,7 @@ impl SessionTable {
                             [only_looks, wants_proof].map(|it| it == Some(true)),
                         )
                     })
-                    .map(|who| who.having(installed))
+                    .map(|who| who.having(installed).knowing_runs(knows_runs == Some(true)))
                     .inspect(|who| who.confirm(&token, session_id, connections))
                     .and_then(|who| self.admit(moment, (session_id, who), blocks, connections))
             }

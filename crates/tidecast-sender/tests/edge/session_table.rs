@@ -41,6 +41,20 @@ fn a_console_that_cannot_follow_every_channel_is_offered_the_first() {
 }
 
 #[test]
+fn a_console_that_does_not_know_runs_is_offered_no_channel_of_a_title_with_long_ones() {
+    let mut shard = TestShard::new(room_for(2));
+    let title = shard.title();
+    title.layout = title.layout.with_run_spans(2).unwrap();
+    for (console, (knows_runs, offered)) in [(None, 0), (Some(true), 1)].into_iter().enumerate() {
+        shard.transcript.knows_runs = knows_runs;
+        assert_eq!(shard.hello(console, &console.to_string()), Told::Offer);
+        let tidecast_wire::message::Offer { plan, layout, channel_status, .. } = *shard.transcript.offer.take().unwrap();
+        assert_eq!(plan.check(&layout), Ok(()));
+        assert_eq!([plan.channels.len(), channel_status.open_layers.len()], [offered; 2]);
+    }
+}
+
+#[test]
 fn of_several_reasons_to_refuse_the_weightiest_is_given() {
     let mut shard = TestShard::new(room_for(0));
     assert_eq!(shard.hello(0, "a"), Told::Refused(Refusal::Overloaded));

@@ -56,6 +56,7 @@ pub struct Transcript {
     pub key_slots: BTreeMap<SessionId, Option<Duration>>,
     /// What every hello says, and the last offer.
     pub max_channels: Option<u8>,
+    pub knows_runs: Option<bool>,
     pub offer: Option<Box<Offer>>,
     pub wall_clock: u64,
     pub clock_doubt: u64,
@@ -228,6 +229,7 @@ impl TestShard {
                 only_looks: None,
                 wants_proof: None,
                 installed: None,
+knows_runs: self.transcript.knows_runs,
             },
         )[0]
     }

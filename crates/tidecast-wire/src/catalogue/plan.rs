@@ -96,12 +96,16 @@ impl Plan {
     /// How many of its channels are for a console that can follow at most so many. Parts are no
     /// use unless it has them all.
     pub fn channels_within(&self, most: u8) -> usize {
-        if self.channels.len() > usize::from(most) { 1 } else { self.channels.len() }
+        let most = usize::from(most);
+        if self.channels.len() > most { most.min(1) } else { self.channels.len() }
     }
 
     /// The plan as such a console is told it.
     pub fn within(&self, most: u8) -> Self {
         let channels = self.channels[..self.channels_within(most)].to_vec();
+        if channels.is_empty() {
+            return Self::default();
+        }
         let dwell_ms = self.dwell_ms.clone().filter(|_| channels.len() > 1);
         Self { layers: self.layers.clone(), channels, dwell_ms }
     }

@@ -142,8 +142,7 @@ impl Decoder {
     /// `spread` must call its argument on one thread or several at once, and wait for them all.
     pub fn solve(&mut self, spread: impl FnOnce(&(dyn Fn() + Sync))) -> Result<Solved<'_>, u32> {
         let equations = &self.codes[&self.coding.rows(self.generation)];
-        let blocks = self.missing_spans().flat_map(|span| self.coding.blocks_in(span));
-        let encode = equations.encoder(blocks.flat_map(|block| self.coding.rows_of(block)));
+        let encode = equations.encoder(0..self.coding.rows(self.generation));
         let (columns, short) = (Mutex::new(self.columns.iter_mut()), AtomicU32::new(0));
         spread(&|| {
             let mut workspace = locked(&self.workspaces).pop().unwrap_or_default();
@@ -190,11 +189,12 @@ impl Solved<'_> {
         self.0.holds(block)
     }
 
-    /// Puts one of [`Self::spans`] at the start of `buffer`, and proves it unless it is spoiled.
+    /// Puts any span of the generation at the start of `buffer`, and proves it unless it is spoiled.
     pub fn prove<'a>(&self, span: u32, buffer: &'a mut [u8]) -> Option<ProvenSpan<'a>> {
         let Decoder { coding, hashes, columns, .. } = self.0;
-        let bytes = &mut buffer[..self.span_len(span)];
-        columns.gather(coding.rows_of(coding.blocks_in(span).start).start as usize, bytes);
+        let (bytes, first) = (&mut buffer[..self.span_len(span)], coding.blocks_in(span).start);
+        assert_eq!(coding.generation_of(first), self.0.generation, "the span is another's");
+        columns.gather(coding.rows_of(first).start as usize, bytes);
         hashes.prove_span(span, bytes)
     }
 

@@ -37,6 +37,10 @@ pub(crate) fn fingerprint(layout: &Layout) -> blake3::Hash {
     for span in coding.spans_of(coding.generations().saturating_sub(1)).take(2) {
         numbers.extend([coding.span_range(span).start, coding.span_range(span).end]);
     }
+    if layout.has_long_runs() {
+        let starts = (0..coding.generations()).flat_map(|generation| coding.runs(generation));
+        numbers.extend([layout.run_spans().into()].into_iter().chain(starts.map(|run| run.start)));
+    }
     let sizes = (0..coding.generations()).map(|generation| coding.rows(generation));
     numbers.extend(sizes.clone().map(u64::from));
     blake3::keyed_hash(

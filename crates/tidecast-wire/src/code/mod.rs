@@ -18,14 +18,14 @@ mod row;
 mod solver;
 
 pub use changes::{MAX_CHANGED_ROWS, OLD_ROW, OLD_ROW_SURPLUS};
-pub use coding::Coding;
+pub use coding::{Coding, MAX_RUN_SPANS};
 pub use columns::Loader;
 pub use decoder::{Decoded, Decoder, Solved};
 pub use equations::Equations;
 pub(crate) use fingerprint::fingerprint;
 pub use hash_list::{HashList, ProvenSpan, WrongHashList};
 pub use precoder::{Precoded, Precoder};
-pub use row::{CodedRow, ReceivedRow, Rotten, RowCheck, RowSum, push_rows};
+pub use row::{CodedObject, CodedRow, ReceivedRow, Rotten, RowCheck, RowSum, push_rows};
 
 /// Bytes in a row, the unit that is coded.
 pub const ROW_BYTES: usize = 16 << 10;

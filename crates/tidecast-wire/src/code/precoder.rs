@@ -5,13 +5,13 @@ use std::collections::BTreeMap;
 use super::program::{CELL_BYTES, Slots};
 use super::row::{Rotten, crc, push_rows};
 use super::solver::Solver;
-use super::{CodedRow, Coding, Equations, Generation, ROW_BYTES, Row, RowCheck, RowId, RowSum};
+use super::{CodedObject, CodedRow, Coding, Equations, Generation, ROW_BYTES, Row, RowCheck, RowId, RowSum};
 use crate::ids::ObjectId;
 use crate::layout::Layout;
 
 /// Precodes the generations of one object, from any number of threads.
 pub struct Precoder {
-    object: ObjectId,
+    object: CodedObject,
     coding: Coding,
     /// The code for each size of generation, of which an object has at most three.
     codes: BTreeMap<u32, Equations>,
@@ -24,7 +24,7 @@ impl Precoder {
         for rows in (0..coding.generations()).map(|generation| coding.rows(generation)) {
             codes.entry(rows).or_insert_with(|| Equations::new(rows));
         }
-        Self { object: layout.object(), coding, codes }
+        Self { object: layout.into(), coding, codes }
     }
 
     /// A generation's code.

@@ -9,6 +9,7 @@ use crc_fast::CrcAlgorithm;
 use super::fingerprint::OWN_CODE;
 use super::{Equations, Generation, MAX_COLUMNS, ROW_BYTES, Row, RowId};
 use crate::ids::ObjectId;
+use crate::layout::Layout;
 use crate::processor::vectorised;
 
 /// The symbols that a console holds of one row.
@@ -53,11 +54,24 @@ impl<Bytes> fmt::Debug for ReceivedRow<Bytes> {
     }
 }
 
+/// What decides the bytes of an object's rows. One object in runs of two lengths has two sets of rows.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct CodedObject {
+    id: ObjectId,
+    run_spans: u8,
+}
+
+impl From<&Layout> for CodedObject {
+    fn from(layout: &Layout) -> Self {
+        Self { id: layout.object(), run_spans: layout.run_spans() }
+    }
+}
+
 /// A whole row that was made from checked precoded rows. Only this can be sealed, since other bytes
 /// would make a second packet for one nonce.
 #[derive(Clone, PartialEq, Eq)]
 pub struct CodedRow {
-    object: ObjectId,
+    object: CodedObject,
     generation: Generation,
     id: RowId,
     bytes: RowBuffer,
@@ -65,7 +79,7 @@ pub struct CodedRow {
 
 impl CodedRow {
     /// The object that it belongs to.
-    pub fn object(&self) -> ObjectId {
+    pub fn object(&self) -> CodedObject {
         self.object
     }
 
@@ -99,24 +113,24 @@ impl CodedRow {
 
 impl fmt::Debug for CodedRow {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "CodedRow({} of generation {} of {})", self.id, self.generation, self.object)
+        write!(f, "CodedRow({} of generation {} of {})", self.id, self.generation, self.object.id)
     }
 }
 
 /// What is stored beside a precoded row to show that it has not changed or moved.
 ///
-/// It is the row's CRC-64, XORed with a hash of its object, place and code. A CRC is linear, so the checks
+/// It is the row's CRC-64, XORed with a hash of its object, runs, place and code. A CRC is linear, so the checks
 /// of several rows give the check of their XOR, and an edge checks one row for each that it sends.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct RowCheck(pub u64);
 
 impl RowCheck {
     /// The check of the precoded row at `place` in a generation.
-    pub fn of(object: ObjectId, generation: Generation, place: u16, row: &Row) -> Self {
+    pub fn of(object: CodedObject, generation: Generation, place: u16, row: &Row) -> Self {
         Self::with_crc(object, generation, place, crc(row))
     }
 
-    pub(super) fn with_crc(object: ObjectId, generation: Generation, place: u16, crc: u64) -> Self {
+    pub(super) fn with_crc(object: CodedObject, generation: Generation, place: u16, crc: u64) -> Self {
         Self(crc ^ place_hash(object, generation, place))
     }
 }
@@ -128,7 +142,7 @@ pub struct Rotten;
 
 /// The precoded rows that make one row.
 pub struct RowSum {
-    object: ObjectId,
+    object: CodedObject,
     generation: Generation,
     id: RowId,
     terms: Vec<u16>,
@@ -136,7 +150,7 @@ pub struct RowSum {
 
 impl RowSum {
     /// The sum for the row `id` of a generation whose code is `equations`.
-    pub fn new(object: ObjectId, generation: Generation, equations: &Equations, id: RowId) -> Self {
+    pub fn new(object: CodedObject, generation: Generation, equations: &Equations, id: RowId) -> Self {
         Self { object, generation, id, terms: equations.terms(id) }
     }
 
@@ -260,12 +274,14 @@ pub(super) fn crc(row: &Row) -> u64 {
     crc_fast::checksum(CrcAlgorithm::Crc64Ecma182, row)
 }
 
-fn place_hash(object: ObjectId, generation: Generation, place: u16) -> u64 {
-    let place = u64::from(generation) << 16 | u64::from(place);
+fn place_hash(object: CodedObject, generation: Generation, place: u16) -> u64 {
+    // Runs of one span add nothing, so rows that version 0.6 stored keep their checks.
+    let runs = u64::from(object.run_spans - 1);
+    let place = runs << 48 | u64::from(generation) << 16 | u64::from(place);
     let mut input = [0; 24];
     input[..8].copy_from_slice(&place.to_le_bytes());
     input[8..].copy_from_slice(&OWN_CODE.as_bytes()[..16]);
-    let hash = blake3::keyed_hash(&object.0, &input);
+    let hash = blake3::keyed_hash(&object.id.0, &input);
     u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes"))
 }
 
@@ -275,9 +291,9 @@ mod tests {
 
     #[test]
     fn a_row_that_was_stored_under_another_code_is_rotten() {
-        let (object, row) = (ObjectId([1; 32]), [7; ROW_BYTES]);
+        let (object, row) = (CodedObject { id: ObjectId([1; 32]), run_spans: 1 }, [7; ROW_BYTES]);
         let under = |code: &[u8]| {
-            let hash = blake3::keyed_hash(&object.0, &[&[0; 8], &code[..16]].concat());
+            let hash = blake3::keyed_hash(&object.id.0, &[&[0; 8], &code[..16]].concat());
             RowCheck(crc(&row) ^ u64::from_le_bytes(*hash.as_bytes().first_chunk().unwrap()))
         };
         let sum = RowSum { object, generation: 0, id: 0, terms: vec![0] };

@@ -53,7 +53,7 @@ impl Sealer {
         let place = self.layers[usize::from(layer)].0.place(number);
         assert_eq!(
             (row.object(), row.generation(), row.id()),
-            (self.layout.object(), place.generation, place.row),
+            ((&self.layout).into(), place.generation, place.row),
             "packet {number} carries another row"
         );
         self.seal_unchecked(layer, number, row.bytes(), out);

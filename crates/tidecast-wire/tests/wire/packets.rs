@@ -77,6 +77,8 @@ fn whatever_decides_a_packets_bytes_changes_every_key() {
         |title| title.layout = Layout::new(ObjectId([9; 32]), 1 << 28, 14).unwrap(),
         |title| title.layout = Layout::new(title.layout.object(), (1 << 28) + 1, 14).unwrap(),
         |title| title.layout = title.layout.with_mtu(1280.try_into().unwrap()),
+        |title| title.layout = title.layout.in_long_runs(),
+        |title| title.layout = title.layout.with_run_spans(8).unwrap(),
         |title| title.plan.layers[1] += 1,
         |title| title.plan.layers.push(800),
         |title| title.plan.channels = vec![0..6, 0..4, 4..6],
@@ -143,6 +145,17 @@ fn a_number_seals_no_other_row() {
 #[should_panic(expected = "carries another row")]
 fn a_number_seals_no_other_object() {
     seal_with_row(805, 40_001, 805);
+}
+
+#[test]
+#[should_panic(expected = "carries another row")]
+fn a_number_seals_no_row_of_the_same_object_in_other_runs() {
+    let channel = Channel::new(40_000, 1400);
+    let place = channel.descriptor.schedule(1).place(805);
+    let row = channel.precoded.row(place.generation, place.row);
+    let other = title(channel.descriptor.layout().with_run_spans(2).unwrap());
+    let mut packet = vec![0; other.layout.packet_len()];
+    Sealer::new(&Descriptor::new(&other, 0), &epoch(1)).seal(1, 805, &row, &mut packet);
 }
 
 #[test]

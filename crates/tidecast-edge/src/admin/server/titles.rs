@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use quinn::{RecvStream, SendStream};
-use tidecast_fleet::{Edit, Error, Intent, Rejection, Stamp};
+use tidecast_fleet::{Edit, Error, Format, Intent, Rejection, Stamp};
 use tidecast_sender::plan;
 use tidecast_trust::Certificate;
 use tidecast_wire::catalogue::{Provider, Title};
@@ -65,8 +65,16 @@ impl Server {
         }
     }
 
+    /// The layout of a new title. An edge of 0.6 can't read one with long runs, so those wait for the fleet's format.
+    fn new_layout(&self, stored: Layout) -> Layout {
+        let has_runs = self.fleet.committed().format >= Format::V0_7;
+        if has_runs { stored.in_long_runs() } else { stored }.with_mtu(self.mtu)
+    }
+
     pub(super) async fn hold(&self, name: &Name, copy: CopyId, send: &mut SendStream) {
-        let hold = match self.store.hold(copy).await {
+        let repeated = self.title(name).map(|it| it.layout).filter(|it| it.stored() == copy.layout);
+        let layout = repeated.unwrap_or_else(|| self.new_layout(copy.layout));
+        let hold = match self.store.hold_precoded(CopyId { layout, ..copy }).await {
             Ok(hold) => hold,
             Err(error) => return reply::<Done>(send, Err(refused(error))).await,
         };
@@ -206,7 +214,7 @@ impl Server {
                 layout.block_log2()
             )));
         }
-        let layout = layout.with_mtu(self.mtu);
+        let layout = self.new_layout(layout);
         let plan = plan::derive(&layout, &provider, options.channels);
         let catalogue = self.catalogue(true);
         let others = catalogue.titles.values().map(|title| &**title);

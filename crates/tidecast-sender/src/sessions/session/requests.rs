@@ -102,7 +102,7 @@ impl Session {
         tell: Tell<'_>,
     ) -> Result<(), Refusal> {
         let title = self.grants.title();
-        if usize::from(channel) >= title.plan.channels.len() {
+        if usize::from(channel) >= title.plan.channels.len() || self.most_channels() == 0 {
             return Err(Refusal::Misbehaved);
         }
         let is_open = self.attachment.opening()[usize::from(channel)] > 0;

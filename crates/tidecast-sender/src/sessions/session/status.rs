@@ -170,7 +170,7 @@ impl Session {
         // Most of a jammed link's trips may be unheard, so none starts again while it is held off.
         let is_waiting =
             self.progress.latest().0.jammed && self.contact.is_held_for_outage(moment.now);
-        let channels = self.grants.title().plan.channels_within(self.identity.max_channels);
+        let channels = self.grants.title().plan.channels_within(self.most_channels());
         let open_layers = opening[..channels].to_vec();
         ChannelStatus {
             at: moment.fleet_now.unwrap_or_default(),

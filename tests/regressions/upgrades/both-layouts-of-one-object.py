@@ -1,0 +1,90 @@
+"""One object is a title of 0.6 (TIDECAST_0_6), with runs of one span, and after the upgrade a second title with long runs.
+
+Expected:
+
+- An upgraded edge keeps to the old layout until the whole fleet has the new format.
+- Consoles of both versions get the old title by multicast, and a download that 0.6 began goes on from its rows.
+- A new console gets the new title by multicast. A console of 0.6 is offered no channel of it, and finishes by unicast.
+- The edge keeps precoded rows for each layout, and frees those of a title that is withdrawn.
+"""
+
+import os
+import re
+import signal
+from pathlib import Path
+
+from harness import MB, PROGRAM, bug, fine, need, until
+from harness.bridge import host
+from harness.commands import Commands, last_line
+from harness.provider import Provider
+
+OLD = os.environ["TIDECAST_0_6"]
+SIZE = 60 * MB
+lab, old = Provider(slowest="50Mbit", fastest="100Mbit", threads=1), Commands(OLD)
+
+
+def expect(holds, otherwise):
+    if not holds:
+        bug(otherwise)
+
+
+def begin(commands, name, copy):
+    Path(f"{copy}.token").write_text(old.token(copy))
+    return commands.spawn(f"get {name} -o {copy} --profile fleet/console.toml --token-file {copy}.token", on="home")
+
+
+def shares(commands, name, copy):
+    """The shares of the title that came by multicast and by unicast."""
+    result = lab.finish(begin(commands, name, copy), quiet=True)
+    expect(result.code == 0 and Path(copy).read_bytes() == Path("old.bin").read_bytes(), last_line(result))
+    Path(copy).unlink()
+    found = re.search(r"([\d.]+) (\w+) came by multicast and ([\d.]+) (\w+) by unicast", result.text)
+    units = {"B": 1, "kB": 1000, "MB": 1_000_000}
+    return [float(found[at]) * units[found[at + 1]] / SIZE for at in (1, 3)]
+
+
+def precoded():
+    return sorted(path.name for path in Path("host-0/data").rglob("precoded-*"))
+
+
+def upgrade(n):
+    lab.stop(n, how=signal.SIGTERM)
+    lab.start(n, program=PROGRAM)
+    need(lab.is_ready(), f"the fleet is not ready once edge {n} is upgraded")
+
+
+def publish_again(name):
+    Path(f"{name}.bin").symlink_to("old.bin")
+    lab.title(name, SIZE)
+
+
+lab.program = OLD
+lab.found(3)
+host("home", 200)
+lab.title("old", SIZE)
+begun, rows = begin(old, "old", "resumed"), Path("resumed.partial-rows")
+need(until(lambda: rows.exists() and rows.stat().st_blocks * 512 > SIZE / 3, 60, 0.02), "0.6 kept no rows")
+begun.send_signal(signal.SIGINT)
+need(lab.finish(begun, quiet=True).code != 0, "0.6 finished before it was stopped")
+
+lab.program = PROGRAM
+upgrade(0)
+upgrade(1)
+publish_again("meanwhile")
+expect(precoded() == ["precoded-1"], f"before the format rose, the edge has {precoded()}")
+upgrade(2)
+need(until(lambda: lab.status()["format"] == 2, 20), "the format has not risen")
+publish_again("new")
+expect(until(lambda: precoded() == ["precoded-1", "precoded-1-runs-120"], 20), f"the edge has {precoded()}")
+
+expect(sum(shares(lab, "old", "resumed")) < 0.9, "the rows that 0.6 had kept were of no use")
+for commands, name in (lab, "old"), (old, "old"), (old, "meanwhile"), (lab, "new"):
+    by_multicast, by_unicast = shares(commands, name, "copy")
+    expect(by_multicast > 0.25 and by_multicast + by_unicast < 1.5, f"{name}: {by_multicast=}, {by_unicast=}")
+expect(shares(old, "new", "copy")[0] == 0, "a console of 0.6 got the new layout on a channel")
+
+lab.admin("withdraw old")
+lab.admin("withdraw meanwhile")
+expect(until(lambda: precoded() == ["precoded-1-runs-120"], 30), f"after the withdrawals, the edge has {precoded()}")
+expect(shares(lab, "new", "copy")[0] > 0.25, "the new title lost its channel with the old one's rows")
+fine("both layouts of one object were served, each only to consoles that know it")
