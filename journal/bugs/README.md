@@ -606,3 +606,4 @@ Each entry says how a bug showed, what caused it, what was tried and what the fi
 | [1740](bug-1740-title-vanished-unnamed.md) | A title that could not return from a lost history vanished unnamed |
 | [1700](bug-1700-words-that-were-not-about-the-folder.md) | A launcher's word, or a branch's slip, deleted another game |
 | [1780](bug-1780-relay-woke-with-a-stale-lease.md) | A relay that woke with a stale lease called itself open, and its test failed by chance |
+| [1660](bug-1660-repair-counted-as-a-download.md) | A repair after the last check counted as a second download |

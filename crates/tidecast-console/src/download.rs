@@ -57,6 +57,8 @@ pub struct Download {
     installed: Option<Name>,
     takes_wanted_on_top: bool,
     outwaits_expiry: bool,
+    /// Whether it has had every block, and its sink has since found some of them wrong.
+    is_repairing: bool,
     settings: Settings,
     observer: Observer,
 }
@@ -133,6 +135,7 @@ impl Download {
             installed: None,
             takes_wanted_on_top: false,
             outwaits_expiry: false,
+            is_repairing: false,
             observer: Box::new(|_| {}),
         }
     }
@@ -257,6 +260,7 @@ impl Download {
         let (mut summary, mut rows) = self.fetch(sink, events)?;
         while !self.on_disk(sink, events, summary.progress, |sink| sink.confirm())? {
             drop(rows);
+            self.is_repairing = true;
             let more;
             (more, rows) = self.fetch(sink, events)?;
             summary.layout = more.layout;
@@ -342,6 +346,9 @@ impl Download {
             }
             if self.takes_wanted_on_top {
                 client.take_wanted_on_top();
+            }
+            if self.is_repairing {
+                client.report_as_repair();
             }
             if self.only_looks {
                 client.only_look();

@@ -378,6 +378,11 @@ impl Client {
         self.download.only_look();
     }
 
+    /// Tells edges that an earlier client has completed this download, so that they don't count it again.
+    pub fn report_as_repair(&mut self) {
+        self.download.is_repair = true;
+    }
+
     /// Asks edges whether its title is a version of the build that has this part. [`Event::Lineage`] says if it is.
     #[doc(hidden)]
     pub fn have_installed(&mut self, part: Name) {

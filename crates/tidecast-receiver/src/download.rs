@@ -83,6 +83,7 @@ pub struct DownloadState {
     offer: Option<(Time, Box<Offer>)>,
     /// See [`Request::Hello`](tidecast_wire::message::Request::Hello).
     pub(crate) installed: Option<Name>,
+    pub(crate) is_repair: bool,
     /// The layout that the application was told.
     opened: Option<Layout>,
     transfer: Option<Transfer>,
@@ -140,6 +141,7 @@ impl DownloadState {
             outbox,
             offer: None,
             installed: None,
+            is_repair: false,
             opened: None,
             transfer: None,
             edge_heard: Time::default(),
@@ -279,6 +281,7 @@ impl DownloadState {
         assert_eq!(holdings.blocks.capacity(), layout.blocks(), "the blocks are another object's");
         let transfer =
             self.transfer.insert(Transfer::new(now, layout, &offer, holdings, self.settings.seed));
+        transfer.is_repair = self.is_repair;
         transfer.ledger.races_decodes = self.wanted.is_on_top;
         transfer.last_progress = self.stall.waiting_since.min(now);
         transfer.account.waiting = (now - self.started).as_secs_f64();

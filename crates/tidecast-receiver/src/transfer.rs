@@ -66,6 +66,8 @@ pub(crate) struct Transfer {
     next_look: Option<Time>,
     /// Why multicast last failed to come, if the application has found that out.
     pub obstacle: Option<Obstacle>,
+    /// See [`Measurements::is_repair`](tidecast_wire::message::Measurements::is_repair).
+    pub is_repair: bool,
     /// When the title was first offered. A wait for its release is no part of what it reports.
     started: Time,
     pub last_progress: Time,
@@ -123,6 +125,7 @@ impl Transfer {
             next_turn: now,
             next_look: None,
             obstacle: None,
+            is_repair: false,
             started: now,
             last_progress: now,
             last_needed: now,

@@ -256,6 +256,7 @@ impl Session {
             8 => Request::Stalled(Duration::new(number, 999_999_999)),
             9..12 => Request::Report(Measurements {
                 is_idle: false,
+is_repair: false,
                 elapsed_ms: number,
                 missing_blocks: number as u32,
                 channel_packets: number,

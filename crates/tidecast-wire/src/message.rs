@@ -223,6 +223,9 @@ pub struct Measurements {
     /// Whether it is about to leave because it needs nothing for now, and so has not failed.
     #[cbor(n(20), default, skip_if = "is_default")]
     pub is_idle: bool,
+    /// Whether it only fetches again some blocks of a download that it has reported as complete.
+    #[cbor(n(21), default, skip_if = "is_default")]
+    pub is_repair: bool,
 }
 
 /// What a download's earlier edges have been told, so that the next counts the rest.

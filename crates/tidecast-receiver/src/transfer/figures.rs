@@ -50,6 +50,7 @@ impl Transfer {
             channel_bps: channel.map_or(0.0, Channel::joined_bps) as u64,
             layers: self.layers_in_reach,
             is_idle: false,
+            is_repair: self.is_repair,
             jammed: self.breaker.is_open(),
             repeater: self.repeater_in_use(),
             obstacle: match self.routes.takes_layers() {

@@ -47,7 +47,9 @@ impl Session {
         let title = self.grants.title().id();
         shared.stats.end_download(title);
         let id = DownloadId::new(&self.identity.console, title);
-        if self.progress.is_complete() {
+        if self.progress.latest().0.is_repair {
+            // Its download has been counted as finished, however this ends.
+        } else if self.progress.is_complete() {
             self.count_finished(id, &shared.stats);
         } else if !self.progress.latest().0.is_idle && !self.identity.only_looks {
             let download = (id, self.identity.name.clone());

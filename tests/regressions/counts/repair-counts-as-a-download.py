@@ -1,4 +1,4 @@
-"""A `get` whose last check finds a changed block fetches it again, and is counted as two downloads.
+"""A `get` whose last check finds a changed block fetches it again, and must still count as one download.
 
 Each sync takes 1.5 s, which leaves time to change the block (CONTROL=1: it is left alone).
 """
