@@ -6,7 +6,10 @@ use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::Arc;
 
-use crate::{BlockSet, Coding, Control, DecodedGeneration, Layout, ObjectId, ProvenBlock, ProvenSpan, Scratch};
+use crate::{
+    BlockSet, Coding, Control, DecodedGeneration, Layout, ObjectId, ProvenBlock, ProvenSpan,
+    Scratch,
+};
 
 /// Takes an object's blocks, in any order, each only after it is proven.
 pub trait Sink {

@@ -13,7 +13,10 @@ use tidecast_wire::ids::BlockIndex;
 use tidecast_wire::pages::Pages;
 
 use crate::decoded::{ProveSpan, store_spans};
-use crate::{BlockReader, DecodedGeneration, Generation, Layout, Need, ProvenBlock, Scratch, SpanWriter, lock};
+use crate::{
+    BlockReader, DecodedGeneration, Generation, Layout, Need, ProvenBlock, Scratch, SpanWriter,
+    lock,
+};
 
 /// Bytes that may wait for the sink, on one thread and on several. They are written while the next
 /// generation is read.
@@ -176,7 +179,9 @@ impl Shift {
                     self.load_blocks(&mut decoder, order.generation, &held, &old_versions);
                     self.decode(&mut decoder, order.generation).map(decoded)
                 }
-                Task::Search { spans, old_versions } => self.search(&spans, &old_versions).map(|()| Yield::Searched),
+                Task::Search { spans, old_versions } => {
+                    self.search(&spans, &old_versions).map(|()| Yield::Searched)
+                }
             };
             self.deliver(last.unwrap_or_else(Yield::Failed));
         }
@@ -324,11 +329,7 @@ impl Shift {
 }
 
 /// Runs `work` here with `own`, and on another thread with each of the `others` for which there is one.
-fn spread_beside(
-    others: &mut dyn Iterator<Item = &mut [u8]>,
-    own: &mut [u8],
-    work: &Work<'_>,
-) {
+fn spread_beside(others: &mut dyn Iterator<Item = &mut [u8]>, own: &mut [u8], work: &Work<'_>) {
     let both = others.next().map(|buffer| {
         tidecast_threads::beside("decode", || work(buffer), || spread_beside(others, own, work))
     });

@@ -68,7 +68,9 @@ impl Blocks for Disk {
         let layout = copy.layout;
         match object.read_row(&layout, generation, id, Wait::Never) {
             Ok(row) => Read::ready(Some(row)),
-            Err(_) => self.request(move |_| object.read_row(&layout, generation, id, Wait::ForDisk).ok()),
+            Err(_) => {
+                self.request(move |_| object.read_row(&layout, generation, id, Wait::ForDisk).ok())
+            }
         }
     }
 

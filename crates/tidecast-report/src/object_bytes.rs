@@ -131,7 +131,9 @@ impl ObjectBytes {
 
 /// The spans and generations of an object of this size, with the largest blocks.
 pub(crate) fn coding_of(size: u64) -> Option<Coding> {
-    Some(Coding::new(&Layout::new(ObjectId::of_nothing(), size, *BLOCK_LOG2.end()).ok()?.in_long_runs()))
+    Some(Coding::new(
+        &Layout::new(ObjectId::of_nothing(), size, *BLOCK_LOG2.end()).ok()?.in_long_runs(),
+    ))
 }
 
 fn byte_at(words: Seeded, offset: u64) -> u8 {

@@ -192,7 +192,7 @@ impl Edge {
             only_looks: None,
             wants_proof: None,
             installed: None,
-knows_runs: Some(true),
+            knows_runs: Some(true),
         };
         self.say(moment, session, hello);
         self.say(moment, session, Request::Join(0));

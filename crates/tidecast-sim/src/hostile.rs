@@ -136,7 +136,7 @@ impl Hostile {
                 only_looks: None,
                 wants_proof: None,
                 installed: None,
-knows_runs: Some(true),
+                knows_runs: Some(true),
             }));
             self.connection = Some((connection, around.now));
             return;
@@ -256,7 +256,7 @@ impl Session {
             8 => Request::Stalled(Duration::new(number, 999_999_999)),
             9..12 => Request::Report(Measurements {
                 is_idle: false,
-is_repair: false,
+                is_repair: false,
                 elapsed_ms: number,
                 missing_blocks: number as u32,
                 channel_packets: number,
@@ -305,7 +305,7 @@ is_repair: false,
                 only_looks: None,
                 wants_proof: None,
                 installed: None,
-knows_runs: Some(true),
+                knows_runs: Some(true),
             },
         })
     }

@@ -112,14 +112,18 @@ impl Object {
     pub fn row_of_zeros(&self, generation: Generation, id: RowId) -> CodedRow {
         let checks = self.checks_of_zeros[generation as usize].get_or_init(|| {
             let places = 0..self.precoder.equations(generation).precoded_rows() as u16;
-            places.map(|at| RowCheck::of((&self.layout).into(), generation, at, &ZERO_ROW)).collect()
+            places
+                .map(|at| RowCheck::of((&self.layout).into(), generation, at, &ZERO_ROW))
+                .collect()
         });
         let row = self.precoder.sum(generation, id).make(|at| (&ZERO_ROW, checks[usize::from(at)]));
         row.expect("the checks are of these rows")
     }
 
     fn make(length: u64, block_log2: u8, mode: Mode) -> Self {
-        let layout = |id| Layout::new(id, length, block_log2).expect("the block size suits it").in_long_runs();
+        let layout = |id| {
+            Layout::new(id, length, block_log2).expect("the block size suits it").in_long_runs()
+        };
         let (layout, hashes, content) = match mode {
             Mode::Checked => {
                 let mut bytes = vec![0; length as usize];

@@ -83,7 +83,10 @@ async fn find_deleted(store: &Store) {
             let gone = objects.iter().filter(|one| {
                 let (folder, id) = (&one.disk.folder, one.id());
                 !folder.has_whole(&id).unwrap_or(false)
-                    || one.row_sets().iter().any(|rows| rows.is_sealed() && !folder.has_precoded(&id, &rows.layout))
+                    || one
+                        .row_sets()
+                        .iter()
+                        .any(|rows| rows.is_sealed() && !folder.has_precoded(&id, &rows.layout))
             });
             for object in gone {
                 object.reopen();

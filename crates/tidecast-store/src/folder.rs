@@ -143,8 +143,9 @@ impl Folder {
             "" => Some(1),
             suffix => suffix.strip_prefix(RUNS)?.parse().ok(),
         };
-        let layout =
-            |file: fs::DirEntry| id.layout.with_run_spans(run_spans(file.file_name().to_str()?)?).ok();
+        let layout = |file: fs::DirEntry| {
+            id.layout.with_run_spans(run_spans(file.file_name().to_str()?)?).ok()
+        };
         Vec::from_iter(BTreeSet::from_iter(files.filter_map(layout)))
     }
 
@@ -283,7 +284,12 @@ fn allocate(folder: &Path, layout: &Layout, precoded: &[Layout]) -> io::Result<F
 }
 
 /// Precoded files are created even without `create`, since they can be made again from the others.
-fn open_files(folder: &Path, layout: &Layout, precoded: &[Layout], create: bool) -> io::Result<Files> {
+fn open_files(
+    folder: &Path,
+    layout: &Layout,
+    precoded: &[Layout],
+    create: bool,
+) -> io::Result<Files> {
     let data = open_file(&folder.join(DATA), create)?;
     let proofs = open_file(&folder.join(PROOFS), create)?;
     let open_precoded = |layout| {

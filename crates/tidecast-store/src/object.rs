@@ -137,11 +137,16 @@ impl StoredObject {
     }
 
     /// Opens a copy with the precoded files that it has, and with one for `title` in any case.
-    pub(crate) fn open(disk: Arc<Disk>, id: &CopyId, title: Option<&Layout>) -> Result<Self, Error> {
+    pub(crate) fn open(
+        disk: Arc<Disk>,
+        id: &CopyId,
+        title: Option<&Layout>,
+    ) -> Result<Self, Error> {
         let (layout, mut precoded) = (&id.layout, disk.folder.precoded_layouts(id));
         precoded.extend(title.map(|it| it.coded()).filter(|it| !precoded.contains(it)));
         let ((files, whole), handle) = (disk.folder.open_copy(id, &precoded)?, Handle::default());
-        let row_set = |file: &Arc<PrecodedFile>| RowSet::new(file.layout, whole && file.is_sealed());
+        let row_set =
+            |file: &Arc<PrecodedFile>| RowSet::new(file.layout, whole && file.is_sealed());
         let row_sets = watch::Sender::new(files.precoded.iter().map(row_set).collect());
         disk.open_files.keep(&handle, files);
         let holding = watch::Sender::new(if whole { Holding::Whole } else { Holding::Partial(0) });
@@ -331,12 +336,14 @@ impl StoredObject {
     pub(crate) fn files(&self) -> io::Result<Arc<Files>> {
         let Disk { folder, open_files, .. } = &*self.disk;
         let precoded = || Vec::from_iter(self.row_sets.borrow().iter().map(|rows| rows.layout));
-        open_files.get(&self.handle, || folder.reopen(&self.id(), &precoded())).inspect_err(|cause| {
-            if cause.kind() == io::ErrorKind::NotFound {
-                let cause = format!("its files under {} were deleted", folder.path.display());
-                self.holding.send_replace(Holding::Failed(cause));
-            }
-        })
+        open_files.get(&self.handle, || folder.reopen(&self.id(), &precoded())).inspect_err(
+            |cause| {
+                if cause.kind() == io::ErrorKind::NotFound {
+                    let cause = format!("its files under {} were deleted", folder.path.display());
+                    self.holding.send_replace(Holding::Failed(cause));
+                }
+            },
+        )
     }
 
     fn read_untimed(&self, block: BlockIndex, buffer: Vec<u8>) -> Result<ProvenBlock, ReadError> {
@@ -350,7 +357,8 @@ impl StoredObject {
     }
 
     fn note_bad(&self, block: BlockIndex, error: &ReadError) {
-        if error.needs_mending() && block < self.held_blocks() && self.damage.found_by_reader(block) {
+        if error.needs_mending() && block < self.held_blocks() && self.damage.found_by_reader(block)
+        {
             self.to_scrub.notify_one();
         }
     }

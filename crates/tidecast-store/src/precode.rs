@@ -105,7 +105,11 @@ async fn keep_set(object: &Arc<StoredObject>, rows: &Arc<RowSet>, turns: &Semaph
 }
 
 /// Returns once the file is sealed, and no generation is known to be bad.
-async fn precode(object: &Arc<StoredObject>, rows: &Arc<RowSet>, turns: &Semaphore) -> io::Result<()> {
+async fn precode(
+    object: &Arc<StoredObject>,
+    rows: &Arc<RowSet>,
+    turns: &Semaphore,
+) -> io::Result<()> {
     let with_file = |call: fn(&PrecodedFile) -> io::Result<bool>| {
         let (copy, rows) = (object.clone(), rows.clone());
         object.disk.turns.blocking(move || call(&*copy.precoded_file(&rows)?))
@@ -195,7 +199,10 @@ mod tests {
 
         fn open(&self) -> Arc<StoredObject> {
             let disk = Arc::new(Disk::open(self.root.path()).unwrap());
-            Arc::new(StoredObject::open(disk, &CopyId::common(self.layout.stored()), Some(&self.layout)).unwrap())
+            Arc::new(
+                StoredObject::open(disk, &CopyId::common(self.layout.stored()), Some(&self.layout))
+                    .unwrap(),
+            )
         }
 
         fn flip(&self, name: &str, offset: u64) {
@@ -228,7 +235,11 @@ mod tests {
                 File::options().write(true).open(&stored.path).unwrap().set_len(second + 9).unwrap()
             },
             // The power failed before the seal was written, and with a row half written.
-            &|| [0, second + 70_000].into_iter().for_each(|at| stored.flip("precoded-1-runs-98", at)),
+            &|| {
+                [0, second + 70_000]
+                    .into_iter()
+                    .for_each(|at| stored.flip("precoded-1-runs-98", at))
+            },
         ];
         for mishap in mishaps {
             mishap();
@@ -236,7 +247,11 @@ mod tests {
             assert!(object.is_whole() && !object.is_precoded(&stored.layout));
             assert!(object.read_row(&stored.layout, 0, FIRST_CODED_ROW, Wait::ForDisk).is_err());
             precode_all(&object).await;
-            assert!(object.is_precoded(&stored.layout) && stored.is_right() && stored.open().is_precoded(&stored.layout));
+            assert!(
+                object.is_precoded(&stored.layout)
+                    && stored.is_right()
+                    && stored.open().is_precoded(&stored.layout)
+            );
         }
     }
 

@@ -181,7 +181,11 @@ impl Store {
     /// The same for a [title's copy](tidecast_wire::catalogue::Title::copy), which it also precodes for that layout.
     pub async fn hold_precoded(&self, title: CopyId) -> Result<Hold, Error> {
         let store = self.clone();
-        self.0.disk.turns.blocking(move || store.hold_now(&title.stored(), Some(title.layout))).await
+        self.0
+            .disk
+            .turns
+            .blocking(move || store.hold_now(&title.stored(), Some(title.layout)))
+            .await
     }
 
     /// Counts what the store has.

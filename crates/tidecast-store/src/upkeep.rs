@@ -148,9 +148,11 @@ impl Upkeep {
         let is_growing = |id| self.store.copy(&id).is_some_and(|c| c.held_blocks() > 0);
         self.failed.retain(|id, _| listed.contains(id) && !is_growing(*id));
         let not_precoded =
-            self.tasks.values().flat_map(|(object, _)| object.row_sets()).filter_map(|rows| match &*lock(&rows.precoding) {
-                Precoding::Failed(cause) => Some(cause.clone()),
-                _ => None,
+            self.tasks.values().flat_map(|(object, _)| object.row_sets()).filter_map(|rows| {
+                match &*lock(&rows.precoding) {
+                    Precoding::Failed(cause) => Some(cause.clone()),
+                    _ => None,
+                }
             });
         let cause = self.failed.values().map(|(cause, _)| cause.clone()).chain(not_precoded).min();
         lock(&self.store.0.disk_health).not_storing =
@@ -174,7 +176,8 @@ impl Upkeep {
     async fn free_rows(&self, title: &CopyId) {
         let (store, id, layout) = (self.store.clone(), title.stored(), title.layout);
         let Some(copy) = store.copy(&id).filter(|it| it.row_set(&layout).is_some()) else { return };
-        if let Err(error) = blocking(move || delete_rows_unless_held(&store, &copy, &layout)).await {
+        if let Err(error) = blocking(move || delete_rows_unless_held(&store, &copy, &layout)).await
+        {
             tracing::error!(object = %layout.object(), %error, "can't free precoded rows");
         }
     }
@@ -185,7 +188,11 @@ impl Upkeep {
     }
 }
 
-fn delete_rows_unless_held(store: &Store, copy: &StoredObject, layout: &Layout) -> std::io::Result<()> {
+fn delete_rows_unless_held(
+    store: &Store,
+    copy: &StoredObject,
+    layout: &Layout,
+) -> std::io::Result<()> {
     let _reshaping = lock(&store.0.reshaping);
     let is_held = store.entries().get(&copy.id()).is_some_and(|entry| entry.holds > 0);
     if is_held { Ok(()) } else { copy.delete_row_set(layout) }

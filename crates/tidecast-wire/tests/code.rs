@@ -205,8 +205,16 @@ fn a_precoded_row_that_changed_or_moved_makes_no_row() {
             (&[0; ROW_BYTES], RowCheck(0)),
             stored(victim.checked_sub(1).unwrap_or(1)),
             (row, RowCheck::of((&layout).into(), 1, victim, row)),
-            (row, RowCheck::of((&Layout::new(ObjectId([1; 32]), 1, 14).unwrap()).into(), 0, victim, row)),
-(row, RowCheck::of((&layout.with_run_spans(2).unwrap()).into(), 0, victim, row)),
+            (
+                row,
+                RowCheck::of(
+                    (&Layout::new(ObjectId([1; 32]), 1, 14).unwrap()).into(),
+                    0,
+                    victim,
+                    row,
+                ),
+            ),
+            (row, RowCheck::of((&layout.with_run_spans(2).unwrap()).into(), 0, victim, row)),
         ] {
             assert_eq!(
                 sum.make(|place| if place == victim { wrong } else { stored(place) }),
@@ -220,7 +228,8 @@ fn a_precoded_row_that_changed_or_moved_makes_no_row() {
 fn generations_share_out_every_row_once_and_nearly_equally() {
     let random = &mut StdRng::seed_from_u64(2);
     let edges = [1, 48 << 20, (48 << 20) + 1, 1 << 30, (1 << 30) + 1, MAX_OBJECT_BYTES];
-    let drawn = Vec::from_iter((0..100).map(|_| 2_f64.powf(random.random_range(10.0..34.0)) as u64));
+    let drawn =
+        Vec::from_iter((0..100).map(|_| 2_f64.powf(random.random_range(10.0..34.0)) as u64));
     for length in edges.into_iter().chain(drawn) {
         let layout =
             (14..).find_map(|log2| Layout::new(ObjectId([0; 32]), length, log2).ok()).unwrap();
@@ -240,7 +249,10 @@ fn checked_coding(layout: Layout) -> Coding {
     for generation in 0..coding.generations() {
         let mut next = 0;
         for block in coding.blocks(generation) {
-            assert_eq!((coding.generation_of(block), coding.rows_of(block).start), (generation, next));
+            assert_eq!(
+                (coding.generation_of(block), coding.rows_of(block).start),
+                (generation, next)
+            );
             (next, blocks) = (next + coding.rows_in(block), blocks + 1);
         }
         assert_eq!(next, coding.rows(generation));

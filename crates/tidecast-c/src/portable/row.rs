@@ -35,6 +35,7 @@ pub(crate) fn read(layout: &Layout, bytes: &[u8], row: &mut ReceivedRow) -> Opti
 
 fn checksum(layout: &Layout, bytes: &[u8]) -> [u8; 8] {
     // Runs of one span give the seed 0, with which version 0.6 wrote its rows.
-    let object = XxHash3_64::oneshot_with_seed(u64::from(layout.run_spans() - 1), &layout.object().0);
+    let object =
+        XxHash3_64::oneshot_with_seed(u64::from(layout.run_spans() - 1), &layout.object().0);
     (XxHash3_64::oneshot(bytes) ^ object).to_be_bytes()
 }

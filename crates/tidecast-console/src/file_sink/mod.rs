@@ -224,7 +224,8 @@ impl FileSink {
         self.watch = watch;
         // To check the version that is installed must not end the download of the next.
         let pending = self.record.layout().map(|pending| pending.object());
-        let pending = pending.or_else(|| Some(named_in(&File::open(self.rows_path()).ok()?)?.object));
+        let pending =
+            pending.or_else(|| Some(named_in(&File::open(self.rows_path()).ok()?)?.object));
         if self.partial.is_empty() || pending == Some(layout.object()) {
             self.remove_working_files();
         }

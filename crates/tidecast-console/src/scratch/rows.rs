@@ -37,13 +37,12 @@ impl Rows {
         let format = Format::new(layout);
         let header = Header::of(layout);
         let other = named.filter(|named| *named != header);
-        let old_hashes =
-            other.filter(|other| other.is_dealt_like(&header)).and_then(|old| {
-                let mut nodes = vec![NO_SIBLING; HashList::len_of(layout)];
-                file.file().read_exact_at(nodes.as_flattened_mut(), format.hash_list).ok()?;
-                let old = Layout::new(old.object, old.length, layout.block_log2()).ok()?;
-                HashList::prove(&old, nodes).ok().filter(|list| !list.nodes().is_empty())
-            });
+        let old_hashes = other.filter(|other| other.is_dealt_like(&header)).and_then(|old| {
+            let mut nodes = vec![NO_SIBLING; HashList::len_of(layout)];
+            file.file().read_exact_at(nodes.as_flattened_mut(), format.hash_list).ok()?;
+            let old = Layout::new(old.object, old.length, layout.block_log2()).ok()?;
+            HashList::prove(&old, nodes).ok().filter(|list| !list.nodes().is_empty())
+        });
         if other.is_some() && old_hashes.is_none() {
             file.file().set_len(0).map_err(naming("can't empty", file.path()))?;
             file.sync()?;

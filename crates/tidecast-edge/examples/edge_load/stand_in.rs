@@ -103,7 +103,7 @@ impl StandIn {
             only_looks: None,
             wants_proof: None,
             installed: None,
-knows_runs: Some(true),
+            knows_runs: Some(true),
         }));
         let mut rng = SmallRng::seed_from_u64(seed);
         // Lines are sold evenly on a logarithmic scale, and a slow one stays longer. So among

@@ -182,7 +182,8 @@ impl Fetches {
                 if self.on_order() >= goal {
                     return;
                 }
-                if !ledger.have().contains(block) && self.lacks(coding.generation_of(block), ledger) {
+                if !ledger.have().contains(block) && self.lacks(coding.generation_of(block), ledger)
+                {
                     self.order(block, ledger);
                 }
             }

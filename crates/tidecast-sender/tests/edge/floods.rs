@@ -90,7 +90,7 @@ fn a_flood_is_refused_before_a_hello_and_during_the_wait_for_a_release() {
                 only_looks: None,
                 wants_proof: None,
                 installed: None,
-knows_runs: Some(true),
+                knows_runs: Some(true),
             }));
         }
         // A hello is all that may come first, so without one these are of an unknown kind.

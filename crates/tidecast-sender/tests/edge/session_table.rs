@@ -48,7 +48,8 @@ fn a_console_that_does_not_know_runs_is_offered_no_channel_of_a_title_with_long_
     for (console, (knows_runs, offered)) in [(None, 0), (Some(true), 1)].into_iter().enumerate() {
         shard.transcript.knows_runs = knows_runs;
         assert_eq!(shard.hello(console, &console.to_string()), Told::Offer);
-        let tidecast_wire::message::Offer { plan, layout, channel_status, .. } = *shard.transcript.offer.take().unwrap();
+        let tidecast_wire::message::Offer { plan, layout, channel_status, .. } =
+            *shard.transcript.offer.take().unwrap();
         assert_eq!(plan.check(&layout), Ok(()));
         assert_eq!([plan.channels.len(), channel_status.open_layers.len()], [offered; 2]);
     }

@@ -229,7 +229,7 @@ impl TestShard {
                 only_looks: None,
                 wants_proof: None,
                 installed: None,
-knows_runs: self.transcript.knows_runs,
+                knows_runs: self.transcript.knows_runs,
             },
         )[0]
     }

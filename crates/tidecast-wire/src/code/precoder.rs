@@ -5,7 +5,9 @@ use std::collections::BTreeMap;
 use super::program::{CELL_BYTES, Slots};
 use super::row::{Rotten, crc, push_rows};
 use super::solver::Solver;
-use super::{CodedObject, CodedRow, Coding, Equations, Generation, ROW_BYTES, Row, RowCheck, RowId, RowSum};
+use super::{
+    CodedObject, CodedRow, Coding, Equations, Generation, ROW_BYTES, Row, RowCheck, RowId, RowSum,
+};
 use crate::ids::ObjectId;
 use crate::layout::Layout;
 

@@ -130,7 +130,12 @@ impl RowCheck {
         Self::with_crc(object, generation, place, crc(row))
     }
 
-    pub(super) fn with_crc(object: CodedObject, generation: Generation, place: u16, crc: u64) -> Self {
+    pub(super) fn with_crc(
+        object: CodedObject,
+        generation: Generation,
+        place: u16,
+        crc: u64,
+    ) -> Self {
         Self(crc ^ place_hash(object, generation, place))
     }
 }
@@ -150,7 +155,12 @@ pub struct RowSum {
 
 impl RowSum {
     /// The sum for the row `id` of a generation whose code is `equations`.
-    pub fn new(object: CodedObject, generation: Generation, equations: &Equations, id: RowId) -> Self {
+    pub fn new(
+        object: CodedObject,
+        generation: Generation,
+        equations: &Equations,
+        id: RowId,
+    ) -> Self {
         Self { object, generation, id, terms: equations.terms(id) }
     }
 
