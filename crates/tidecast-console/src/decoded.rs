@@ -12,7 +12,7 @@ pub struct DecodedGeneration<'a> {
     pub(crate) generation: Generation,
     pub(crate) solved: Solved<'a>,
     pub(crate) spans: &'a [u32],
-    pub(crate) threads: &'a (dyn Fn(&(dyn Fn(&mut [u8]) + Sync)) + Sync),
+    pub(crate) threads: &'a (dyn Fn(&Work<'_>) + Sync),
     pub(crate) is_stopped: &'a (dyn Fn() -> bool + Sync),
 }
 
@@ -52,6 +52,8 @@ impl DecodedGeneration<'_> {
     }
 }
 
+/// What one thread does with its buffer.
+pub(crate) type Work<'a> = dyn Fn(&mut [u8]) + Sync + 'a;
 type StoreSpan<'a> = dyn Fn(&ProvenSpan<'_>) -> io::Result<()> + Sync + 'a;
 pub(crate) type ProveSpan<'a> = dyn Fn(u32, &mut [u8]) -> Option<ProvenSpan<'_>> + Sync + 'a;
 

@@ -12,7 +12,7 @@ use tidecast_wire::code::{Coding, Decoded, Decoder, HashList, ProvenSpan};
 use tidecast_wire::ids::BlockIndex;
 use tidecast_wire::pages::Pages;
 
-use crate::decoded::{ProveSpan, store_spans};
+use crate::decoded::{ProveSpan, Work, store_spans};
 use crate::{
     BlockReader, DecodedGeneration, Generation, Layout, Need, ProvenBlock, Scratch, SpanWriter,
     lock,
@@ -26,9 +26,6 @@ const WAITING: (u64, u64) = (1 << 20, 8 << 20);
 const BUFFER: usize = 1 << 20;
 
 pub type Wake = Arc<dyn Fn() + Send + Sync>;
-
-/// What one thread does with its buffer.
-type Work<'a> = dyn Fn(&mut [u8]) + Sync + 'a;
 
 /// The buffers of blocks that have been written. Fresh memory would cost a fault for every page.
 type Spare = Arc<Mutex<Vec<Vec<u8>>>>;
