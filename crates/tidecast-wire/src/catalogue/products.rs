@@ -89,6 +89,22 @@ impl Catalogue {
         branch.flat_map(|it| it.builds(0).chain(it.next.iter().map(|next| &next.build)))
     }
 
+    /// The builds with no product that a branch was rolled back from, and that are taken to be of its game. One
+    /// that a branch of another game has named too is left out, as it may have been here by a slip.
+    pub fn left_by_branch<'a>(
+        &'a self,
+        branch: &'a Name,
+        is_same_game: impl Fn(&Name) -> bool,
+    ) -> impl Iterator<Item = &'a Name> {
+        let has_it = |other: &Name, build: &Name| {
+            self.branches[other].ever_has(build) || self.has_named(other, build, 0)
+        };
+        self.products.named.get(branch).into_iter().flatten().filter(move |build| {
+            let mut others = self.branches.keys().filter(|other| has_it(other, build));
+            self.product_of(build).is_none() && others.all(&is_same_game)
+        })
+    }
+
     /// What to tell a console that gets `title` for `asked`. `installed` is a part of the build that it has: a
     /// part's name has a hash, so another fleet's build of the same name does not pass for this fleet's. A console
     /// that knows no part gives the build's hash.

@@ -11,7 +11,7 @@ use super::{Server, confirmed, refused};
 use crate::admin::protocol::{Answer, Given};
 
 impl Server {
-    /// A branch stands for its builds.
+    /// A branch stands for its builds, and for those that it was rolled back from.
     pub(super) async fn give_product(
         &self,
         stamp: Stamp,
@@ -20,10 +20,16 @@ impl Server {
     ) -> Answer<Given> {
         self.check_may_state(&product, caller)?;
         let (catalogue, mut builds) = (self.catalogue(true), BTreeSet::new());
-        for name in names {
-            match catalogue.branches.contains_key(&name) {
-                true => builds.extend(catalogue.builds_of_branch(&name).cloned()),
-                false => _ = builds.insert(name),
+        let is_same_game = |branch: &Name| {
+            names.contains(branch)
+                || catalogue.product_of_branch(branch, self.seconds()) == Some(&product)
+        };
+        for name in &names {
+            if catalogue.branches.contains_key(name) {
+                builds.extend(catalogue.builds_of_branch(name).cloned());
+                builds.extend(catalogue.left_by_branch(name, is_same_game).cloned());
+            } else {
+                builds.insert(name.clone());
             }
         }
         // The operator may have moved a studio's branch to a build that is not the studio's.
