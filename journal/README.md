@@ -155,6 +155,7 @@ it is. Commit 400fe04 is version 0.1.0. The carousel is whole for the last time 
 | [Old commands](old-commands.md) | How is a paused or cut-off edge kept from undoing or ignoring a change? |
 | [Taking edges out](taking-edges-out.md) | When is it safe to stop an edge? |
 | [Publishing](publishing.md) | How does a file get to every edge? |
+| [Publishing a folder](publishing-a-folder.md) | Where does its time go, and how can a hotfix move only what changed? |
 | [Whole sources](whole-sources.md) | How does `publish` know that a URL or a pipe gave the right bytes? |
 | [Proofs on disk](proofs-on-disk.md) | How are an object's proofs stored? |
 | [Sick disks](sick-disks.md) | How does an edge judge its disk? |

@@ -607,3 +607,6 @@ Each entry says how a bug showed, what caused it, what was tried and what the fi
 | [1700](bug-1700-words-that-were-not-about-the-folder.md) | A launcher's word, or a branch's slip, deleted another game |
 | [1780](bug-1780-relay-woke-with-a-stale-lease.md) | A relay that woke with a stale lease called itself open, and its test failed by chance |
 | [1660](bug-1660-repair-counted-as-a-download.md) | A repair after the last check counted as a second download |
+| [1741](bug-1741-small-window-inside-a-pack.md) | A key in zlib data with a small window was published inside a pack |
+| [1742](bug-1742-rolled-back-build-got-no-product.md) | A build that its branch was rolled back from got no product |
+| [1743](bug-1743-old-edge-asked-for-a-proof.md) | An upload to edges of 0.6 was refused in words that nobody could act on |

@@ -37,7 +37,9 @@ pub use in_place::InPlaceSink;
 pub use index::{Index, Part, Patch};
 pub use install::{Install, InstallControl, InstallProgress, Installed};
 pub use manifest::BuildId;
-pub use publish::{Build, Listing, OutwardLinks, Release, Report, Task};
+pub use publish::{
+    Build, Contents, FrameMap, Gatherer, Listing, OutwardLinks, Release, Report, Task, Titles,
+};
 pub use tidecast_wire::product::Product;
 pub use update::{Onto, Replaced, Stage, put_back};
 

@@ -12,7 +12,7 @@ use tokio::time::Instant;
 
 use crate::object::Holding;
 use crate::precode::{Precoding, RowSet};
-use crate::{Error, ReadError, Store, StoredObject, Turn, lock, scrub, transfer};
+use crate::{Error, Lender, ReadError, Store, StoredObject, Turn, lock, scrub, transfer};
 
 /// Runs of bad blocks that one [`CopyState`] names.
 const MAX_DAMAGED_RUNS: usize = 1024;
@@ -85,16 +85,20 @@ impl Hold {
         &self,
         turn: Turn<'_>,
         runs: &[Range<BlockIndex>],
+        lender: Option<Lender>,
         stream: &mut RecvStream,
     ) -> Result<(), Error> {
         let standing = || (self.object.held_blocks(), self.object.damage.count());
-        let before = standing();
+        let (before, lender) = (standing(), lender.map(Arc::new));
         let received = async {
             for run in runs {
                 if run.end > self.object.layout().blocks() {
                     return Err(ReadError::NoSuchBlock(run.end - 1).into());
                 }
-                transfer::receive(&self.object, run.clone(), stream, || turn.is_over()).await?;
+                transfer::receive((&self.object, lender.as_ref()), run.clone(), stream, || {
+                    turn.is_over()
+                })
+                .await?;
             }
             Ok(())
         };

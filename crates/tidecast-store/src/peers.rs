@@ -20,7 +20,7 @@ use tidecast_wire::layout::Layout;
 use tidecast_wire::studio::{CopyId, StudioId};
 use tokio::time::timeout;
 
-use crate::{Error, Store, StoredObject, blocking, transfer};
+use crate::{Error, SharedBytes, Store, StoredObject, blocking, transfer};
 
 /// How many peers may fill from one edge at once. Single blocks, for healing, are not counted.
 pub(crate) const FILL_SLOTS: usize = 3;
@@ -113,7 +113,7 @@ impl Peers {
             return if all_lack { Fetched::AllLack } else { Fetched::NoneGives };
         };
         let first = blocks.start;
-        match transfer::receive(object, blocks, &mut stream, || false).await {
+        match transfer::receive((object, None), blocks, &mut stream, || false).await {
             Ok(()) => Fetched::Blocks,
             Err(Error::BrokenOff(block)) if block > first => Fetched::Blocks,
             Err(Error::BrokenOff(_)) => Fetched::Nothing,
@@ -209,7 +209,15 @@ async fn pass_on(object: Arc<StoredObject>, mut blocks: Range<BlockIndex>, send:
             Ok(Ok(holding)) => holding.blocks(&layout).min(blocks.end),
             _ => return,
         };
-        if transfer::send(&layout, blocks.start..held, read.clone(), send).await.is_err() {
+        if transfer::send(
+            (&layout, &SharedBytes::default()),
+            blocks.start..held,
+            read.clone(),
+            send,
+        )
+        .await
+        .is_err()
+        {
             return;
         }
         blocks.start = held;

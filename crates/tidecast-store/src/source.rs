@@ -12,7 +12,7 @@ use tidecast_wire::ids::BlockIndex;
 use tidecast_wire::layout::Layout;
 
 use crate::files::{BlockFiles, prove};
-use crate::{Error, ReadError, index, transfer};
+use crate::{Error, ReadError, SharedBytes, index, transfer};
 
 /// A hashed file, whose proofs are in an unnamed temporary file.
 #[derive(Debug)]
@@ -79,11 +79,18 @@ impl SourceFile {
         Ok(())
     }
 
-    /// Sends a run of blocks to a [`Hold::receive`](crate::Hold::receive).
-    pub async fn send(&self, run: Range<BlockIndex>, stream: &mut SendStream) -> Result<(), Error> {
+    /// Sends a run of blocks to a [`Hold::receive`](crate::Hold::receive), without the bytes that its lender has.
+    pub async fn send(
+        &self,
+        run: Range<BlockIndex>,
+        shared: &SharedBytes,
+        stream: &mut SendStream,
+    ) -> Result<(), Error> {
         let (files, layout) = (self.files.clone(), self.layout());
         let read = move |block| prove(&layout, block, || files.read_block(block, Vec::new()));
-        transfer::send(&layout, run, read, stream).await.map_err(|error| self.explain(error))
+        transfer::send((&layout, shared), run, read, stream)
+            .await
+            .map_err(|error| self.explain(error))
     }
 
     fn explain(&self, error: Error) -> Error {

@@ -1,6 +1,5 @@
 //! A release's life: `publish`, `reschedule`, `list` and `withdraw`.
 
-use std::path::Path;
 use std::time::SystemTime;
 
 use anyhow::{Context, Result, ensure};
@@ -11,7 +10,7 @@ use tidecast_edge::admin::{
     self, Client, PublishOptions, Published, Stage, TimeOfDay, TitleStatus,
 };
 use tidecast_trust::units::Span;
-use tidecast_wire::ids::{Name, ObjectId};
+use tidecast_wire::ids::Name;
 
 use crate::meter::Meter;
 use crate::output::counted;
@@ -135,7 +134,12 @@ impl Publish {
         );
         let local = self.source.open(&mut Meter::new())?;
         crate::stray_keys::check_file(&self.fleet, client, &local.path())?;
-        let outcome = put(client, (&local.path(), expected), &name, options);
+        let outcome = put(
+            client,
+            admin::Upload { path: &local.path(), expected, basis: None },
+            &name,
+            options,
+        );
         if matches!(outcome, Ok(_) | Err(admin::Error::UnexpectedHash { .. })) {
             local.discard();
         }
@@ -145,12 +149,12 @@ impl Publish {
 
 pub fn put(
     client: &Client,
-    (path, expected): (&Path, Option<ObjectId>),
+    file: admin::Upload,
     name: &Name,
     options: PublishOptions,
 ) -> Result<Published, admin::Error> {
     let mut meter = Meter::new();
-    client.publish_expecting(path, expected, name.clone(), options, &mut |step| {
+    client.upload(file, name.clone(), options, &mut |step| {
         let stage = match step.stage {
             Stage::Hashing => "hashing",
             Stage::Storing => "storing on the edges",

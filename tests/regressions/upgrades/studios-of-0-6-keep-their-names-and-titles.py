@@ -1,7 +1,7 @@
 """Studios that 0.6 issued keep their names and titles through a rolling upgrade, and are then kept apart.
 
 1. On 0.6, issue `hawk-forge` and `kite`. Both publish one file, which edges store once.
-2. Upgrade two edges of three. A studio's upload must be refused with the cause, and its withdrawal must work.
+2. Upgrade two edges of three. A studio's upload must be refused with the cause, as before that, and its withdrawal must work.
 3. Upgrade the last. Both programs publish, each studio into a copy of its own, and every title downloads.
 4. Put back the folder's record from before the studios, and issue `hawk`.
 
@@ -35,6 +35,9 @@ def case(lab):
         lab.admin(f"certificate issue-studio {studio} --dir {studio}")
         need(all(publish(studio, f"{studio}-{n}").code == 0 for n in (0, 1)), "0.6 could not publish")
     lab.program = new
+    refusal = publish("kite", "kite-2")
+    if "upgrade every edge" not in refusal.text:
+        bug(f"an upload to edges of 0.6: {last_line(refusal)}")
     lab.reinstall_in_turn(0, 1)
     for lab.program in old, new:
         refusal = publish("kite", "kite-2")

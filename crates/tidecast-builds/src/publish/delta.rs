@@ -3,9 +3,8 @@
 use std::cmp::Reverse;
 use std::collections::HashMap;
 
-use super::scan::Build;
+use super::contents::{Contents, Reader};
 use super::signature::Signature;
-use crate::disk::{Folder, read_stream};
 use crate::error::Result;
 use crate::manifest::Piece;
 use crate::pack::{Copy, Extent, MAX_CONTEXT_BYTES, Recipe};
@@ -16,9 +15,9 @@ const SHORTEST_COPY: usize = 64;
 const LONG_MATCH: usize = 1024;
 
 pub struct Differ<'a> {
-    old: &'a Build,
+    old: &'a Contents,
     signature: &'a Signature,
-    folder: Folder,
+    reader: Reader<'a>,
     copies: Vec<Copy>,
     literals: Vec<u8>,
     /// How many of the literals come before the last copy.
@@ -28,9 +27,9 @@ pub struct Differ<'a> {
 }
 
 impl<'a> Differ<'a> {
-    pub fn new(old: &'a Build, signature: &'a Signature) -> Self {
+    pub fn new(old: &'a Contents, signature: &'a Signature) -> Self {
         let (copies, literals, votes) = Default::default();
-        Self { old, signature, folder: old.folder.reader(), copies, literals, placed: 0, votes }
+        Self { old, signature, reader: old.reader(), copies, literals, placed: 0, votes }
     }
 
     /// Takes the frame's next bytes, which are adjoining pieces of one file from `first` on.
@@ -149,7 +148,7 @@ impl<'a> Differ<'a> {
 
     fn read(&mut self, offset: u64, length: usize) -> Result<Vec<u8>> {
         let mut bytes = vec![0; length];
-        read_stream(&mut self.folder, &self.old.manifest, offset, &mut bytes).map(|()| bytes)
+        self.reader.read(offset, &mut bytes).map(|()| bytes)
     }
 }
 

@@ -1,13 +1,19 @@
 //! Makes the titles of a build.
 
+mod contents;
 mod delta;
 mod draft;
+mod frames;
+mod gather;
 mod packer;
 mod release;
 mod scan;
 mod signature;
 mod tally;
 
+pub use contents::Contents;
+pub use frames::FrameMap;
+pub use gather::{Gatherer, Titles};
 pub use release::Release;
 pub use scan::{Build, Listing, OutwardLinks};
 pub use tally::{Report, Task};

@@ -2,15 +2,17 @@
 
 use std::cmp::Reverse;
 use std::fs;
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 
 use tempfile::TempDir;
 use tidecast_wire::ids::Name;
 use tidecast_wire::product::Product;
 
+use super::contents::Contents;
 use super::draft::{Candidate, Draft};
-use super::packer;
-use super::scan::Build;
+use super::frames::FrameMap;
+use super::packer::{Encoder, Packer};
 use super::tally::Report;
 use crate::cipher::Derivation;
 use crate::error::{Error, Result, cant};
@@ -19,12 +21,15 @@ use crate::manifest::BuildId;
 
 /// The titles of one build, as files that last as long as this does.
 pub struct Release<'a> {
-    build: &'a Build,
+    build: &'a Contents,
+    /// Those of the full title.
+    frames: FrameMap,
     draft: Draft,
     /// The builds that it may have followed when it was first published.
     candidates: Vec<Candidate>,
     parts: Vec<(Part, PathBuf)>,
     folder: TempDir,
+    encoder: Encoder,
     encryption: Option<Derivation>,
     report: Report<'a>,
 }
@@ -33,22 +38,24 @@ impl<'a> Release<'a> {
     /// Makes the full title, in a new folder inside `spool`.
     pub fn new(
         (name, product): (&Name, &Product),
-        build: &'a Build,
+        build: &'a impl AsRef<Contents>,
         spool: &Path,
         report: Report<'a>,
     ) -> Result<Self> {
-        Self::make((name, Some(product)), build, (spool, None), report)
+        Self::make(Packer::new(build.as_ref(), name, report), Some(product), spool)
     }
 
     /// The same for a preload, whose full title and patches are encrypted. Their keys are in the
     /// index, so all but that can be released early, with the index's [preview](Index::preview).
     pub fn encrypted(
         (name, product): (&Name, &Product),
-        build: &'a Build,
+        build: &'a impl AsRef<Contents>,
         spool: &Path,
         report: Report<'a>,
     ) -> Result<Self> {
-        Self::make((name, Some(product)), build, (spool, Some(Derivation::FromBytes)), report)
+        let encryption = Some(Derivation::FromBytes);
+        let packer = Packer { encryption, ..Packer::new(build.as_ref(), name, report) };
+        Self::make(packer, Some(product), spool)
     }
 
     /// Makes again the full title of a build that has been published, which `is_listed` knows. Its own index
@@ -56,13 +63,21 @@ impl<'a> Release<'a> {
     pub fn again(
         (name, is_preload): (&Name, bool),
         is_listed: impl Fn(&Part) -> bool,
-        build: &'a Build,
+        build: &'a impl AsRef<Contents>,
         spool: &Path,
         report: Report<'a>,
     ) -> Result<Self> {
-        let ways = [None, Some(Derivation::FromBytes), Some(Derivation::FromHash)];
-        for encryption in ways.into_iter().filter(|it| it.is_some() == is_preload) {
-            let release = Self::make((name, None), build, (spool, encryption), report)?;
+        let ways = [
+            (Encoder::V0_7, None),
+            (Encoder::V0_6, None),
+            (Encoder::V0_7, Some(Derivation::FromBytes)),
+            (Encoder::V0_6, Some(Derivation::FromBytes)),
+            (Encoder::V0_6, Some(Derivation::FromHash)),
+        ];
+        for (encoder, encryption) in ways.into_iter().filter(|it| it.1.is_some() == is_preload) {
+            let packer =
+                Packer { encoder, encryption, ..Packer::new(build.as_ref(), name, report) };
+            let release = Self::make(packer, None, spool)?;
             if is_listed(&release.draft.index.full) {
                 return Ok(release);
             }
@@ -72,12 +87,8 @@ impl<'a> Release<'a> {
         Err(Error::Forbidden { path: name.to_string(), why })
     }
 
-    fn make(
-        (name, product): (&Name, Option<&Product>),
-        build: &'a Build,
-        (spool, encryption): (&Path, Option<Derivation>),
-        report: Report<'a>,
-    ) -> Result<Self> {
+    fn make(packer: Packer<'a>, product: Option<&Product>, spool: &Path) -> Result<Self> {
+        let Packer { new: build, owner: ref name, encoder, encryption, report } = packer;
         if name.as_str().len() > Part::MAX_OWNER_BYTES || name.is_part() {
             let why = format!(
                 "its name may have {} bytes, and may not be that of a part",
@@ -88,7 +99,7 @@ impl<'a> Release<'a> {
         let folder = TempDir::with_prefix_in("build-", spool);
         let folder = folder.map_err(cant("write in", spool.display()))?;
         let path = folder.path().join("full");
-        let full = packer::write(None, (build, name), (&path, encryption), report)?;
+        let (full, frames) = packer.write_full(&path)?;
         let parts = vec![(full.clone(), path)];
         let (patches, earlier, kin) = Default::default();
         let index = Index {
@@ -103,10 +114,12 @@ impl<'a> Release<'a> {
         };
         Ok(Self {
             build,
+            frames,
             draft: Draft::new(index),
             candidates: Vec::new(),
             parts,
             folder,
+            encoder,
             encryption,
             report,
         })
@@ -139,22 +152,28 @@ impl<'a> Release<'a> {
 
     /// Makes a patch for consoles that have `old`, and returns its length. With `None`, it would
     /// have saved them nothing.
-    pub fn patch_from(&mut self, old: &Build) -> Result<Option<u64>> {
-        self.patch(old, self.build, &self.draft.index.full.owner.clone())
+    pub fn patch_from(&mut self, old: &impl AsRef<Contents>) -> Result<Option<u64>> {
+        self.patch(old.as_ref(), self.build, &self.draft.index.full.owner.clone())
     }
 
     /// The same for a rollback from this build to `old`, which was published as `name`.
-    pub fn patch_back_to(&mut self, old: &Build, name: &Name) -> Result<Option<u64>> {
-        self.patch(self.build, old, name)
+    pub fn patch_back_to(
+        &mut self,
+        old: &impl AsRef<Contents>,
+        name: &Name,
+    ) -> Result<Option<u64>> {
+        self.patch(self.build, old.as_ref(), name)
     }
 
-    fn patch(&mut self, from: &Build, to: &Build, owner: &Name) -> Result<Option<u64>> {
+    fn patch(&mut self, from: &Contents, to: &Contents, owner: &Name) -> Result<Option<u64>> {
         if from.id() == to.id() {
             return Ok(Some(0));
         }
         let path = self.folder.path().join(format!("patch-{}", self.parts.len()));
         let encryption = self.encryption.filter(|_| to.id() == self.draft.index.build);
-        let part = packer::write(Some(from), (to, owner), (&path, encryption), self.report)?;
+        let packer =
+            Packer { encoder: self.encoder, encryption, ..Packer::new(to, owner, self.report) };
+        let part = packer.write_patch(from, &path)?;
         let length = part.length;
         if to.id() == self.draft.index.build && length >= self.draft.index.full.length {
             return fs::remove_file(&path).map(|()| None).map_err(cant("remove", path.display()));
@@ -166,7 +185,7 @@ impl<'a> Release<'a> {
 
     /// Makes every patch that a publish may have made with `old`, if the build's index is lost. Call it for the
     /// newest first, with the index of `old` if the fleet has that.
-    pub fn consider(&mut self, old: &Build, index: Option<&Index>) -> Result<()> {
+    pub fn consider(&mut self, old: &impl AsRef<Contents>, index: Option<&Index>) -> Result<()> {
         let listed = self.draft.index.patches.len();
         if let Some(Index { full, .. }) = index {
             let parts = self.parts.len();
@@ -198,6 +217,12 @@ impl<'a> Release<'a> {
     /// no console hears of a title that is not there.
     pub fn parts(&self) -> &[(Part, PathBuf)] {
         &self.parts
+    }
+
+    /// The bytes of the full title that an earlier build's has too, each range with its offset there. That holds only if
+    /// neither is encrypted.
+    pub fn shared_with(&self, earlier: &FrameMap) -> Vec<(Range<u64>, u64)> {
+        self.frames.shared_with(earlier)
     }
 
     /// The index for a preview that is published already. It lacks any of its own patches that were not made again.

@@ -5,20 +5,18 @@ use std::path::{Path, PathBuf};
 use rayon::prelude::*;
 use tidecast_wire::product::Product;
 
+use super::contents::Contents;
 use super::tally::{Report, Tally, Task};
 use crate::disk::{Disk, Folder, Stat};
 use crate::error::{Error, Result};
 use crate::manifest::{
-    BuildId, Draft, Kind, Manifest, PIECE, WORK, check_windows_holds, hash_piece, join,
-    stays_inside,
+    BuildId, Draft, Kind, PIECE, WORK, check_windows_holds, hash_piece, join, stays_inside,
 };
 use crate::update::{JOURNAL, Record};
 
 /// A folder on the publisher's disk, with the hashes of all its files.
 pub struct Build {
-    pub(super) folder: Folder,
-    pub(super) manifest: Manifest,
-    id: BuildId,
+    contents: Contents,
     omitted: Vec<String>,
     listing: Listing,
 }
@@ -118,33 +116,36 @@ impl Build {
             draft.push(path, kind, own.expect("each piece was hashed"))?;
         }
         let manifest = draft.finish()?;
-        Ok(Self { folder, id: manifest.id(), manifest, omitted, listing })
+        let contents =
+            Contents { id: manifest.id(), manifest: manifest.into(), folder, scattered: None };
+        Ok(Self { contents, omitted, listing })
     }
 
     /// Fails with [`Error::Forbidden`] if it has a name that Windows can't hold. A build never changes, so
     /// check a new one.
     pub fn check_names(&self) -> Result<()> {
-        check_windows_holds(&self.manifest)
+        check_windows_holds(&self.contents.manifest)
     }
 
     /// Its identity.
     pub fn id(&self) -> BuildId {
-        self.id
+        self.contents.id
     }
 
     /// The product that its folder's record states, if it is an installed one.
     pub fn installed_as(&self) -> Result<Option<Product>> {
-        Ok(Record::decode(&self.folder.reader().record()?).and_then(|record| record.product()))
+        Ok(Record::decode(&self.contents.folder.reader().record()?)
+            .and_then(|record| record.product()))
     }
 
     /// The bytes in its files.
     pub fn size(&self) -> u64 {
-        self.manifest.size()
+        self.contents.manifest.size()
     }
 
     /// How many regular files it has.
     pub fn files(&self) -> usize {
-        self.manifest.files().count()
+        self.contents.manifest.files().count()
     }
 
     /// What the folder held before it was read.
@@ -155,6 +156,18 @@ impl Build {
     /// The links that [`OutwardLinks::Omit`] left out.
     pub fn omitted(&self) -> &[String] {
         &self.omitted
+    }
+}
+
+impl AsRef<Contents> for Build {
+    fn as_ref(&self) -> &Contents {
+        &self.contents
+    }
+}
+
+impl From<Build> for Contents {
+    fn from(build: Build) -> Self {
+        build.contents
     }
 }
 

@@ -11,9 +11,8 @@ use fastcdc::v2020::FastCDC;
 use rayon::prelude::*;
 use twox_hash::XxHash3_64;
 
-use super::scan::Build;
+use super::contents::Contents;
 use super::tally::{Report, Tally, Task};
-use crate::disk::read_stream;
 use crate::error::Result;
 
 /// How much of the old build one thread summarises at a time.
@@ -41,14 +40,19 @@ pub struct Scale {
 }
 
 impl Signature {
-    pub fn of(old: &Build, report: Report) -> Result<Self> {
+    /// With this one, new bytes are compared only with those in the same place.
+    pub fn empty(old: &Contents) -> Self {
+        Self { scale: Scale::of(old.size()), chunks: Vec::new(), landmarks: Vec::new() }
+    }
+
+    pub fn of(old: &Contents, report: Report) -> Result<Self> {
         let (size, scale) = (old.size(), Scale::of(old.size()));
-        let all = Mutex::new(Self { scale, chunks: Vec::new(), landmarks: Vec::new() });
+        let all = Mutex::new(Self::empty(old));
         let tally = Tally::new(report, Task::Indexing, size);
         (0..size.div_ceil(SEGMENT)).into_par_iter().try_for_each(|segment| {
             let start = segment * SEGMENT;
             let mut bytes = vec![0; SEGMENT.min(size - start) as usize];
-            read_stream(&mut old.folder.reader(), &old.manifest, start, &mut bytes)?;
+            old.reader().read(start, &mut bytes)?;
             let some = Self::of_segment(old, scale, start, &bytes);
             tally.add(bytes.len() as u64);
             let mut all = all.lock().expect("no thread panics with it");
@@ -62,7 +66,7 @@ impl Signature {
         Ok(all)
     }
 
-    fn of_segment(old: &Build, scale: Scale, start: u64, bytes: &[u8]) -> Self {
+    fn of_segment(old: &Contents, scale: Scale, start: u64, bytes: &[u8]) -> Self {
         let (mut chunks, mut landmarks, mut at) = (Vec::new(), Vec::new(), start);
         let end = start + bytes.len() as u64;
         while at < end {

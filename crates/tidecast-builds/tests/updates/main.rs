@@ -3,6 +3,7 @@
 mod arrival;
 mod crashes;
 mod durability;
+mod gathering;
 mod hostile;
 mod long_files;
 mod lost_indexes;

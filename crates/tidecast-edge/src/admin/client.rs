@@ -14,7 +14,7 @@ use serde::de::DeserializeOwned;
 use tidecast_fleet::{Archive, Chain, Edge, Format, Genesis, LocalCopy, Members, Place, Stamp};
 use tidecast_trust::{ArchiveAddress, FleetDir, Heard, KeyAndCertificate};
 use tidecast_wire::catalogue::{Branch, Move};
-use tidecast_wire::ids::{EdgeId, Name, ObjectId};
+use tidecast_wire::ids::{EdgeId, Name};
 use tidecast_wire::layout::Layout;
 use tidecast_wire::network_map::NetworkMap;
 use tidecast_wire::product::Product;
@@ -206,20 +206,19 @@ impl Client {
         options: PublishOptions,
         progress: &mut dyn FnMut(Progress),
     ) -> Result<Published, Error> {
-        self.publish_expecting(file, None, name, options, progress)
+        self.upload(file.into(), name, options, progress)
     }
 
-    /// The same, but it sends nothing unless the file has the `expected` hash.
-    pub fn publish_expecting(
+    /// The same, with what else is known of the file.
+    pub fn upload(
         &self,
-        file: &Path,
-        expected: Option<ObjectId>,
+        file: publish::Upload,
         name: Name,
         options: PublishOptions,
         progress: &mut dyn FnMut(Progress),
     ) -> Result<Published, Error> {
         let options = (options, None, self.stamp()?);
-        self.runtime.block_on(publish::file(&self.fleet, file, expected, name, options, progress))
+        self.runtime.block_on(publish::file(&self.fleet, file, name, options, progress))
     }
 
     /// Publishes a file that is a build's index or preview. An index opens the parts that came before it.
@@ -232,7 +231,7 @@ impl Client {
         // Consoles fetch it by unicast.
         let options =
             (PublishOptions { channels: Some(1), release_at }, Some(index), self.stamp()?);
-        self.runtime.block_on(publish::file(&self.fleet, file, None, name, options, &mut |_| {}))
+        self.runtime.block_on(publish::file(&self.fleet, file.into(), name, options, &mut |_| {}))
     }
 
     /// The bytes of an index or a preview, if the history keeps them. It may be withdrawn or lost.

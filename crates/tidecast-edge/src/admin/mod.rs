@@ -31,8 +31,8 @@ pub use history::{
 };
 pub use maintenance::Step;
 pub(crate) use protocol::WORST_LINKS;
-pub use protocol::{BuildIndex, PublishOptions, TimeOfDay};
-pub use publish::{Progress, Published, Stage};
+pub use protocol::{Basis, BuildIndex, PublishOptions, TimeOfDay};
+pub use publish::{Progress, Published, Stage, Upload};
 pub use report::{EdgeReport, Health, TitleStatus};
 pub use seeding::{Seed, Seeded};
 pub use server::serve;
@@ -42,6 +42,7 @@ pub use tidecast_fleet::{
     Edge, Edit, Genesis, MAX_REVOKED, MAX_VOTERS, Members, Outcome, Standing,
 };
 pub use tidecast_sender::links::{LinkStatus, RelayStatus};
+pub use tidecast_store::{SharedBytes, SharedExtent};
 use tidecast_wire::ids::{EdgeId, Name, ObjectId};
 pub use watch::{Look, Watcher};
 

@@ -115,6 +115,8 @@ pub(super) enum Request {
         name: Option<Name>,
         layout: Layout,
         runs: Vec<Range<BlockIndex>>,
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        basis: Option<Basis>,
     },
     /// [`Done`], if the edge has the whole object. It then keeps it for long enough to be listed.
     Keep {
@@ -481,6 +483,18 @@ pub(super) struct Offered {
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) struct Queued {
     pub may_send: bool,
+    /// Whether it has the upload's basis, and so expects the shared bytes to be left out.
+    #[serde(default)]
+    pub has_basis: bool,
+}
+
+/// A title of the publisher's own that has some of a new one's bytes, which then need not be sent.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Basis {
+    /// Its name.
+    pub title: Name,
+    /// Those bytes.
+    pub shared: tidecast_store::SharedBytes,
 }
 
 /// The time of day, as nearly as the edges' clocks agree on it.

@@ -18,8 +18,8 @@ use tidecast_wire::layout::Layout;
 use tokio::time::timeout;
 
 use super::link::ask_fleet;
-use super::protocol::{BuildIndex, Listed, Prepared, PublishOptions, Request};
-use super::spread::{Spread, is_kept};
+use super::protocol::{Basis, BuildIndex, Listed, Prepared, PublishOptions, Request};
+use super::spread::{Spread, Supply, is_kept};
 use super::{Error, TitleStatus};
 
 const PROGRESS_EVERY: Duration = Duration::from_millis(100);
@@ -59,10 +59,25 @@ pub struct Published {
     pub rescheduled: bool,
 }
 
+/// A file to publish.
+pub struct Upload<'a> {
+    /// Where it is.
+    pub path: &'a Path,
+    /// With this, nothing is sent unless it has that hash.
+    pub expected: Option<ObjectId>,
+    /// A title that has some of its bytes.
+    pub basis: Option<Basis>,
+}
+
+impl<'a> From<&'a Path> for Upload<'a> {
+    fn from(path: &'a Path) -> Self {
+        Self { path, expected: None, basis: None }
+    }
+}
+
 pub(super) async fn file(
     fleet: &FleetDir,
-    path: &Path,
-    expected: Option<ObjectId>,
+    Upload { path, expected, basis }: Upload<'_>,
     name: Name,
     (options, index, stamp): (PublishOptions, Option<BuildIndex>, Stamp),
     progress: &mut dyn FnMut(Progress),
@@ -74,7 +89,8 @@ pub(super) async fn file(
     if let Some(expected) = expected.filter(|expected| *expected != found) {
         return Err(Error::UnexpectedHash { expected, found, length });
     }
-    publish.finish((stamp, index), source.layout(), Some(&source), progress).await
+    let (layout, supply) = (source.layout(), Supply { file: source, basis });
+    publish.finish((stamp, index), layout, Some(&supply), progress).await
 }
 
 pub(super) async fn held(
@@ -149,7 +165,7 @@ impl Publish {
         self,
         (stamp, index): (Stamp, Option<BuildIndex>),
         layout: Layout,
-        source: Option<&SourceFile>,
+        source: Option<&Supply>,
         progress: &mut dyn FnMut(Progress),
     ) -> Result<Published, Error> {
         self.check_name(|existing| existing.object == layout.object().to_string())?;
@@ -157,7 +173,7 @@ impl Publish {
         let start = |edges| Spread::start(&self.fleet, &self.name, layout, edges);
         let mut spread = start(&self.prepared.edges);
         let mut held_by = spread.to_majority(source, progress).await?;
-        source.map_or(Ok(()), SourceFile::check_unchanged)?;
+        source.map_or(Ok(()), |source| source.file.check_unchanged())?;
         let (stage, total_bytes) = (Stage::Listing, layout.length());
         progress(Progress { stage, done_bytes: total_bytes, total_bytes });
         if !is_kept(&self.fleet, &self.name, layout, &self.prepared.edges).await {

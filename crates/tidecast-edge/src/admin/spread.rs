@@ -6,11 +6,12 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::pin::pin;
 use std::time::Duration;
 
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
-use tidecast_store::{CopyState, SourceFile};
+use tidecast_store::{CopyState, SharedBytes, SourceFile};
 use tidecast_trust::FleetDir;
 use tidecast_wire::code::Coding;
 use tidecast_wire::ids::{BlockIndex, EdgeId, Name};
@@ -20,13 +21,23 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::link::{EDGE_WAIT, FLEET_WAIT, Link, RETRY, answer, ask_edge};
-use super::protocol::{Answer, Done, Failure, Queued, Request};
+use super::protocol::{Answer, Basis, Done, Failure, Queued, Request};
 use super::{Error, Progress, Stage, majority};
 
 /// If the edges pass nothing on for this long, the file is sent to another of them.
 const PEERS_WAIT: Duration = Duration::from_secs(2);
+/// After so many uploads in vain, the basis is taken to be damaged or to have other bytes, and all are sent.
+const TRIES_WITH_BASIS: u32 = 3;
+/// How an edge of 0.6 refuses a studio's hold. It wants a claim that only a program of 0.6 makes.
+const REFUSAL_OF_0_6: &str = "it has no proof that you have the file";
 
 type Runs = Vec<Range<BlockIndex>>;
+
+/// The file, and any title from which edges can take some of its bytes.
+pub(super) struct Supply {
+    pub file: SourceFile,
+    pub basis: Option<Basis>,
+}
 
 /// An object that the edges are holding. Dropping this lets them free it, unless it is listed.
 pub(super) struct Spread<'a> {
@@ -51,7 +62,7 @@ impl<'a> Spread<'a> {
     /// Returns the edges that have synced and precoded the object, once they are a majority.
     pub async fn to_majority(
         &self,
-        source: Option<&SourceFile>,
+        source: Option<&Supply>,
         progress: &mut dyn FnMut(Progress),
     ) -> Result<Vec<EdgeId>, Error> {
         let supply = async {
@@ -67,7 +78,7 @@ impl<'a> Spread<'a> {
     }
 
     /// Sends the file wherever it is needed. It ends only if the file itself fails.
-    async fn supply(&self, source: &SourceFile) -> tidecast_store::Error {
+    async fn supply(&self, source: &Supply) -> tidecast_store::Error {
         let (mut changes, mut in_vain) = (self.copies.subscribe(), BTreeMap::new());
         loop {
             let target = changes.borrow_and_update().upload_target(&in_vain);
@@ -77,7 +88,9 @@ impl<'a> Spread<'a> {
             };
             let copy = || self.copies.borrow().edges[&edge].clone();
             let before = copy();
-            if let Err(error) = self.upload(source, edge, runs).await {
+            let is_of_use = in_vain.values().sum::<u32>() < TRIES_WITH_BASIS;
+            let basis = source.basis.as_ref().filter(|_| is_of_use);
+            if let Err(error) = self.upload((&source.file, basis), edge, runs).await {
                 return error;
             }
             sleep(RETRY).await;
@@ -88,7 +101,7 @@ impl<'a> Spread<'a> {
     /// What becomes of the edge is not an error here: its hold tells of that.
     async fn upload(
         &self,
-        source: &SourceFile,
+        (source, basis): (&SourceFile, Option<&Basis>),
         edge: EdgeId,
         runs: Runs,
     ) -> Result<(), tidecast_store::Error> {
@@ -97,22 +110,32 @@ impl<'a> Spread<'a> {
             name: Some(self.name.clone()),
             layout: source.layout(),
             runs: runs.clone(),
+            basis: basis.cloned(),
         };
         let Ok((mut send, mut receive)) = link.start(&request).await else { return Ok(()) };
-        loop {
+        let nothing = SharedBytes::default();
+        let shared = loop {
             match timeout(FLEET_WAIT / 2, answer(&mut receive)).await {
-                Ok(Ok(Queued { may_send: true })) => break,
+                Ok(Ok(Queued { may_send: true, has_basis })) => {
+                    break basis.filter(|_| has_basis).map_or(&nothing, |basis| &basis.shared);
+                }
                 Ok(Ok(_)) => self.copies.send_modify(|copies| copies.grew = Instant::now()),
                 _ => return Ok(()),
             }
-        }
+        };
         for run in runs {
-            match source.send(run, &mut send).await {
+            match source.send(run, shared, &mut send).await {
                 Err(tidecast_store::Error::BrokenOff(_)) => return Ok(()),
                 sent => sent?,
             }
         }
-        let _ = timeout(EDGE_WAIT, answer::<Done>(&mut receive)).await;
+        // What is in flight can stand for far more bytes than it has, so the edge gets time while its copy grows.
+        let mut done = pin!(answer::<Done>(&mut receive));
+        while timeout(EDGE_WAIT, &mut done).await.is_err() {
+            if *shared == nothing || self.copies.borrow().grew.elapsed() >= EDGE_WAIT {
+                break;
+            }
+        }
         Ok(())
     }
 }
@@ -178,6 +201,11 @@ async fn keep_holding(
         }
         .await;
         match followed {
+            Err(Failure::Refused(cause)) if cause == REFUSAL_OF_0_6 => {
+                let cause =
+                    "it runs version 0.6, and this upload needs the operator to upgrade every edge";
+                return note(Ok(CopyState::Failed { cause: cause.into() }));
+            }
             Ok(cause) | Err(Failure::Refused(cause) | Failure::Incompatible(cause)) => {
                 return note(Ok(CopyState::Failed { cause }));
             }

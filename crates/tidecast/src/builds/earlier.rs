@@ -3,30 +3,28 @@
 use std::cmp::Reverse;
 use std::collections::{HashMap, HashSet};
 use std::fmt;
+use std::fs::File;
+use std::io::Read;
+use std::ops::Range;
 use std::path::{Path, PathBuf};
-use std::sync::mpsc::{self, RecvTimeoutError};
-use std::thread;
-use std::time::Duration;
+use std::sync::Arc;
 
-use anyhow::{Context, Result, anyhow, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use tidecast_builds::{
-    Build, BuildId, Error, Index, Install, OutwardLinks, Part, Patch, Product, Report,
+    Build, BuildId, Contents, Gatherer, Index, Part, Patch, Product, Report, Titles,
 };
-use tidecast_console::{Event, Name, Options, Refusal};
+use tidecast_console::Name;
 use tidecast_edge::admin::{self, Client, TitleStatus};
-use tidecast_fabric::FabricSockets;
 use tidecast_trust::FleetDir;
 use tidecast_wire::catalogue::Branch;
 
-use super::{FolderOptions, product};
+use super::{FolderOptions, download, product};
 use crate::note;
 use crate::studios::Studios;
 use crate::titles::seconds;
 
 /// How many of the newest builds get a patch of their own, whether or not players are on them.
 const NEWEST: usize = 3;
-/// How long a download may bring nothing.
-const PATIENCE: Duration = Duration::from_secs(60);
 
 /// The builds that a fleet has.
 pub struct Shelf<'a> {
@@ -41,8 +39,7 @@ pub struct Shelf<'a> {
     pub product: Product,
     /// In Unix seconds.
     now: u64,
-    /// Each earlier build is installed here in turn, so all but the first come as patches.
-    folder: PathBuf,
+    spool: PathBuf,
 }
 
 /// A build to make a patch from. It is on the fleet, or in a folder that was named, or both.
@@ -79,8 +76,8 @@ impl<'a> Shelf<'a> {
         let (titles, committed) = (client.list()?, client.committed_titles(None)?);
         let (studios, now) =
             (Studios::known_to(&fleet, client)?, seconds(client.time_of_day()?.earliest));
-        let (product, folder) = (stated.clone(), spool.join("earlier"));
-        let mut shelf = Self { fleet, client, titles, committed, studios, product, now, folder };
+        let (product, spool) = (stated.clone(), spool.into());
+        let mut shelf = Self { fleet, client, titles, committed, studios, product, now, spool };
         if shelf.committed.iter().all(|title| title.product.is_none()) {
             shelf.read_products();
         }
@@ -249,23 +246,6 @@ impl<'a> Shelf<'a> {
         Ok(())
     }
 
-    /// The base's files. Those of one from the fleet last until the next call.
-    pub fn open(&self, base: Base, report: Report) -> Result<Build> {
-        if let Some((_, build)) = base.local {
-            return Ok(build);
-        }
-        let Known { name, index, .. } = base.known.expect("it is one or the other");
-        note!("Downloading {name}, to make a patch from it");
-        self.as_console(&name, |install, events| install.replacing().run(&self.folder, events))?;
-        let build = Build::scan(&self.folder, OutwardLinks::Refuse, report)?;
-        ensure!(
-            build.id() == index.build,
-            "the spool's disk does not keep its names or permissions, so no player could use the patch. \
-             --spool names another folder"
-        );
-        Ok(build)
-    }
-
     /// The builds that `name` may follow, the newest first. A folder that is named may be any.
     fn series_before(&self, name: &Name, choices: &FolderOptions) -> Result<Vec<Known>> {
         let names_folder = choices.from.iter().any(|from| Path::new(from).is_dir());
@@ -380,59 +360,48 @@ impl<'a> Shelf<'a> {
         if let Some(bytes) = self.client.kept_index(title)? {
             return Ok(Some(Index::decode(&bytes)?));
         }
-        let is_served =
-            self.titles.iter().any(|it| it.name == title.name && !it.withdrawn && !it.lost);
-        is_served.then(|| self.as_console(&title.name, Install::look_up)).transpose()
+        if !self.serves(&title.name) {
+            return Ok(None);
+        }
+        ensure!(Index::may_be(title.bytes), tidecast_builds::Error::NotABuild);
+        let (mut file, whole) = (tempfile::tempfile_in(&self.spool)?, 0..title.bytes);
+        let (named, mut bytes) =
+            ((title.name.clone(), title.object.parse().map_err(anyhow::Error::msg)?), Vec::new());
+        download::fetch((&self.fleet, self.client), named, &[whole], &file)?;
+        file.read_to_end(&mut bytes)?;
+        Ok(Some(Index::decode(&bytes)?))
     }
 
-    /// Unlike a player's console, it need not wait for a release, and does not wait for a fleet that is down.
-    fn as_console<T>(
-        &self,
-        name: &Name,
-        run: impl FnOnce(Install, &mut dyn FnMut(Event)) -> Result<T, Error>,
-    ) -> Result<T> {
-        let serial = rand::random();
-        let token = self.client.pass(serial)?;
-        let (profile, name) = (self.fleet.console_profile(), name.clone());
-        let options = Options { profile, token, name, multicast: false };
-        let install = Install::new(options).with_sockets(&FabricSockets);
-        let (control, (running, ended), mut refusal) =
-            (&install.control(), mpsc::channel::<()>(), None);
-        let outcome = thread::scope(|scope| {
-            scope.spawn(move || {
-                let mut last = control.progress();
-                while ended.recv_timeout(PATIENCE) == Err(RecvTimeoutError::Timeout) {
-                    if std::mem::replace(&mut last, control.progress()) == last
-                        && !control.is_busy()
-                    {
-                        control.cancel();
-                    }
-                }
-            });
-            let _running = running;
-            run(install, &mut |event| {
-                if let Event::Refused { reason, .. } = event {
-                    refusal = reason;
-                }
-                let has_expired =
-                    matches!(event, Event::Refused { reason: Some(Refusal::TokenExpired), .. });
-                if has_expired || matches!(event, Event::TokenExpiring { .. }) {
-                    self.client.pass(serial).into_iter().for_each(|pass| control.renew_token(pass));
-                }
-            })
-        });
-        outcome.map_err(|error| match error {
-            Error::Download(tidecast_console::Error::Cancelled) => {
-                refusal.map_or_else(|| anyhow!("no edge sends anything"), Into::into)
-            }
-            error => error.into(),
-        })
+    fn serves(&self, name: &Name) -> bool {
+        self.titles.iter().any(|it| it.name == *name && !it.withdrawn && !it.lost)
+    }
+}
+
+impl Titles for Shelf<'_> {
+    type Error = anyhow::Error;
+
+    fn fetch(&self, part: &Part, ranges: &[Range<u64>], to: &File) -> Result<()> {
+        download::fetch((&self.fleet, self.client), (part.name(), part.object), ranges, to)
+    }
+
+    fn has(&self, part: &Part) -> bool {
+        self.serves(&part.name())
     }
 }
 
 impl Base {
     pub fn on_fleet(known: Known) -> Self {
         Self { known: Some(known), local: None }
+    }
+
+    /// Its bytes.
+    pub fn open(self, gatherer: &mut Gatherer<Shelf>) -> Result<Arc<Contents>> {
+        if let Some((_, build)) = self.local {
+            return Ok(Arc::new(build.into()));
+        }
+        let Known { name, index, .. } = self.known.expect("it is one or the other");
+        note!("Downloading what differs in {name}, to make a patch from it");
+        gatherer.gather(&index)
     }
 
     fn id(&self) -> BuildId {

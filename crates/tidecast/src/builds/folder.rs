@@ -11,6 +11,7 @@ use crate::output::counted;
 use crate::source::writers;
 use crate::{note, stray_keys};
 
+const STILL_WRITTEN: &str = "a program is still writing it";
 /// Where systems of version control keep their history, which may have passwords and removed files.
 const VERSION_CONTROL: [&str; 12] = [
     ".git",
@@ -89,14 +90,23 @@ impl Publisher<'_> {
         if let Some(expected) = self.source.expect_size {
             ensure!(size == expected, "it has {size} bytes, and {expected} were expected");
         }
-        self.check_unchanged(&build).map(|()| build)
+        if self.source.expect_hash.is_none() {
+            build.listing().check_unchanged().context(STILL_WRITTEN)?;
+        }
+        Ok(build)
     }
 
-    /// Fails unless the build is still what its folder holds, or has the hash that was asked for.
-    pub(super) fn check_unchanged(&self, build: &Build) -> Result<()> {
-        match self.source.expect_hash {
-            Some(_) => Ok(()),
-            None => build.listing().check_unchanged().context("a program is still writing it"),
+    /// Fails unless the build is still what its folder holds. Patches have read earlier builds' bytes there too.
+    pub(super) fn check_unchanged(&self, build: &Build, choices: &FolderOptions) -> Result<()> {
+        // With a hash to go by, its files' times don't matter.
+        let has_same_bytes = || {
+            let folder = self.source.folder().filter(|_| self.source.expect_hash.is_some());
+            let again = folder.and_then(|folder| choices.scan(folder, &|_, _, _| {}).ok());
+            again.is_some_and(|again| again.id() == build.id())
+        };
+        match build.listing().check_unchanged() {
+            Err(_) if has_same_bytes() => Ok(()),
+            outcome => outcome.context(STILL_WRITTEN),
         }
     }
 }

@@ -1,24 +1,29 @@
 //! `tidecast publish FOLDER`: makes a build's titles, and puts them on the fleet.
 
+mod download;
 mod earlier;
 mod folder;
 mod patches;
+mod prefetch;
 mod product;
 mod spool;
 mod summary;
 mod upload;
 
+use std::path::Path;
 use std::sync::Mutex;
+use std::thread;
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
 use jiff::Timestamp;
-use tidecast_builds::{Index, Part, Product, Release, Report, Task};
-use tidecast_edge::admin::{Client, PublishOptions, Published};
+use tidecast_builds::{Build, Gatherer, Index, Part, Product, Release, Report, Task};
+use tidecast_edge::admin::{Basis, Client, PublishOptions, Published};
 use tidecast_fleet::HELD;
 use tidecast_wire::ids::Name;
 
 use self::earlier::{Own, Shelf};
+use self::prefetch::{Opened, Prefetch};
 pub use self::product::SetProduct;
 use self::spool::Spool;
 use self::summary::{Download, Summary};
@@ -69,6 +74,15 @@ pub struct Publisher<'a> {
     pub client: &'a Client,
 }
 
+/// A build that is ready to be sent.
+struct Packed<'a> {
+    release: Release<'a>,
+    index: Index,
+    basis: Option<Basis>,
+    patches: Vec<Download>,
+    rollbacks: Vec<Download>,
+}
+
 impl FolderOptions {
     /// Whether the source is a folder. It fails if it is not, and one of these options was given.
     pub fn applies_to(&self, source: &Source) -> Result<bool> {
@@ -117,7 +131,6 @@ impl Publisher<'_> {
         let spool = Spool::new(&parent).with_context(|| cant_write(&parent))?;
         let shelf =
             Shelf::new(self.fleet.open()?, self.client, (self.name, &stated), spool.path())?;
-        let named = (self.name, &shelf.product);
         let own = shelf.published(self.name, &build, choices.preload)?;
         // One that an earlier version published must be able to return as it was.
         if own.is_none() {
@@ -127,24 +140,62 @@ impl Publisher<'_> {
             Some(Own::Index(own) | Own::Preview(own)) => shelf.bases_of(own, choices, report),
             Some(Own::OnlyHash) | None => shelf.bases(self.name, choices, report)?,
         };
+        let is_repeat = own.is_some();
+        let Packed { release, index, basis, patches, rollbacks } = thread::scope(|scope| {
+            let gatherer = Gatherer::new(&shelf, &build, spool.path());
+            let prefetch = Prefetch::start(scope, gatherer, (bases, !choices.preload));
+            self.pack((&build, own), (&shelf, prefetch), choices, (spool.path(), report))
+        })?;
+        let preview = shelf.preview(self.name)?.unwrap_or_else(|| index.preview());
+        let check = || self.check_unchanged(&build, choices);
+        check()?;
+        let upload = || -> Result<_> {
+            let (published, mut sent) =
+                self.upload((&release, &index, &preview), (choices, basis), spool.path(), check)?;
+            if is_repeat {
+                if !choices.no_patches {
+                    sent.extend(self.mend_later_patches(&build, (&shelf, spool.path()), report));
+                }
+                self.give_up_lost_patches(&index, &sent)?;
+                self.give_product(&index, &shelf)?;
+            }
+            Ok(published)
+        };
+        let published = (!choices.dry_run).then(upload).transpose()?;
+        published.iter().filter(|_| self.holds(choices)).for_each(|it| self.report_hold(it));
+        Ok(Summary {
+            name: self.name.clone(),
+            product: shelf.product.clone(),
+            build: build.id().to_string(),
+            bytes: build.size(),
+            files: build.files(),
+            full_bytes: index.full.length,
+            patches,
+            rollbacks,
+            published,
+        })
+    }
+
+    /// Makes the full title, the patches and the index.
+    fn pack<'a>(
+        &self,
+        (build, own): (&'a Build, Option<Own>),
+        (shelf, mut prefetch): (&Shelf, Prefetch),
+        choices: &FolderOptions,
+        (spool, report): (&Path, Report<'a>),
+    ) -> Result<Packed<'a>> {
+        let named = (self.name, &shelf.product);
         let mut release = match &own {
             Some(_) => {
                 let is_listed = |part: &Part| shelf.committed(&part.name()).is_some();
-                Release::again(
-                    (self.name, choices.preload),
-                    is_listed,
-                    &build,
-                    spool.path(),
-                    report,
-                )?
+                Release::again((self.name, choices.preload), is_listed, build, spool, report)?
             }
-            None if choices.preload => Release::encrypted(named, &build, spool.path(), report)?,
-            None => Release::new(named, &build, spool.path(), report)?,
+            None if choices.preload => Release::encrypted(named, build, spool, report)?,
+            None => Release::new(named, build, spool, report)?,
         };
         let (mut patches, mut rollbacks, mut considered) = (Vec::new(), Vec::new(), Vec::new());
-        for base in bases {
-            let (from, known) = (base.to_string(), base.known.clone());
-            let old = match shelf.open(base, report).with_context(|| format!("can't get {from}")) {
+        for Opened { name: from, known, contents } in &mut prefetch {
+            let old = match contents.with_context(|| format!("can't get {from}")) {
                 // A build can be published again without its patches.
                 Err(error) if own.is_some() => {
                     note!("Warning: {error:#}");
@@ -176,7 +227,6 @@ impl Publisher<'_> {
             }
             patches.push(Download { build: from, bytes: release.patch_from(&old)? });
         }
-        let is_repeat = own.is_some();
         let index = match own {
             Some(Own::Index(index)) => index,
             Some(Own::Preview(preview)) => release.index_for(&preview),
@@ -208,34 +258,7 @@ impl Publisher<'_> {
             patches.extend(download(id, index.build));
             rollbacks.extend(download(index.build, id));
         }
-        let preview = shelf.preview(self.name)?.unwrap_or_else(|| index.preview());
-        let check = || self.check_unchanged(&build);
-        check()?;
-        let upload = || -> Result<_> {
-            let (published, mut sent) =
-                self.upload((&release, &index, &preview), choices, spool.path(), check)?;
-            if is_repeat {
-                if !choices.no_patches {
-                    sent.extend(self.mend_later_patches(&build, (&shelf, spool.path()), report));
-                }
-                self.give_up_lost_patches(&index, &sent)?;
-                self.give_product(&index, &shelf)?;
-            }
-            Ok(published)
-        };
-        let published = (!choices.dry_run).then(upload).transpose()?;
-        published.iter().filter(|_| self.holds(choices)).for_each(|it| self.report_hold(it));
-        Ok(Summary {
-            name: self.name.clone(),
-            product: shelf.product.clone(),
-            build: build.id().to_string(),
-            bytes: build.size(),
-            files: build.files(),
-            full_bytes: index.full.length,
-            patches,
-            rollbacks,
-            published,
-        })
+        Ok(Packed { basis: prefetch.basis_for(&release), release, index, patches, rollbacks })
     }
 
     /// A build from before products keeps its index, so the fleet notes the product that it is published again with.

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::path::Path;
 
 use anyhow::Result;
-use tidecast_builds::{Build, Index, Part, Release, Report};
+use tidecast_builds::{Build, Gatherer, Index, Part, Release, Report};
 use tidecast_edge::admin::{PublishOptions, TitleStatus};
 use tidecast_wire::ids::Name;
 
@@ -22,11 +22,11 @@ impl Publisher<'_> {
         (shelf, spool): (&Shelf, &Path),
         report: Report,
     ) -> BTreeSet<Name> {
-        let mut sent = BTreeSet::new();
+        let (mut sent, mut gatherer) = (BTreeSet::new(), Gatherer::new(shelf, build, spool));
         for (later, wanted) in shelf.lacking_patches(self.name, build.id()) {
             let Known { name, index, .. } = &later;
             let mut mend = || -> Result<()> {
-                let files = shelf.open(Base::on_fleet(later.clone()), report)?;
+                let files = Base::on_fleet(later.clone()).open(&mut gatherer)?;
                 let (is_preload, is_full) =
                     (index.full.key.is_some(), |it: &Part| *it == index.full);
                 let mut release =
@@ -40,7 +40,7 @@ impl Publisher<'_> {
                 for (part, path) in release.parts().iter().filter(|it| wanted.contains(&it.0)) {
                     check_taken(put(
                         self.client,
-                        (path, None),
+                        path.as_path().into(),
                         &part.name(),
                         PublishOptions::default(),
                     ))?;

@@ -6,7 +6,9 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use tidecast_builds::{Index, Part, Release};
-use tidecast_edge::admin::{self, BuildIndex, PublishOptions, Published, TitleStatus};
+use tidecast_edge::admin::{
+    self, Basis, BuildIndex, PublishOptions, Published, TitleStatus, Upload,
+};
 use tidecast_fleet::HELD;
 use tidecast_wire::ids::Name;
 
@@ -15,11 +17,12 @@ use crate::titles::{check_taken, put};
 
 impl Publisher<'_> {
     /// A repeat keeps the `index` that it had, and checks or mends the titles that this lists.
+    /// The full title is sent without what it shares with any `basis`.
     /// `last_check` comes before the step that binds the name. It also returns the parts that it sent.
     pub(super) fn upload(
         &self,
         (release, index, keyless): (&Release, &Index, &Index),
-        choices: &FolderOptions,
+        (choices, basis): (&FolderOptions, Option<Basis>),
         spool: &Path,
         last_check: impl Fn() -> Result<()>,
     ) -> Result<(Published, BTreeSet<Name>)> {
@@ -40,7 +43,8 @@ impl Publisher<'_> {
             // A plain part has its build's time from the start, so that it never passes for a preload's.
             let release_at = release_at.filter(|_| part.owner == *self.name && part.key.is_none());
             let options = PublishOptions { release_at, ..self.options };
-            put(self.client, (path, None), &part.name(), options)
+            let basis = basis.clone().filter(|_| *part == index.full);
+            put(self.client, Upload { path, expected: None, basis }, &part.name(), options)
         };
         let mut confirmed = Vec::new();
         for part in release.parts().iter().filter(|it| named.contains(&it.0.name())) {

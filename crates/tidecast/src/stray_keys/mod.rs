@@ -2,6 +2,7 @@
 
 mod lzma;
 mod unpack;
+mod zlib;
 
 use std::path::{Path, PathBuf};
 

@@ -15,14 +15,14 @@ use rayon::prelude::*;
 use sevenz_rust2::{ArchiveReader, Password};
 use tidecast_trust::KeySearch;
 
-use super::lzma;
+use super::{lzma, zlib};
 
 const CHUNK_BYTES: u64 = 1 << 20;
 /// A decoder may read past its stretch of a file, so their number must not grow with the file.
 const STRETCHES: u64 = 16;
 const LEAST_STRETCH: u64 = 16 << 20;
-/// How each form starts. Zlib has a start for each of its levels.
-const MAGICS: [(&[u8], Form); 14] = [
+/// How each form starts. Zlib has too many starts to list.
+const MAGICS: [(&[u8], Form); 10] = [
     (b"\x1f\x8b\x08", Form::Gzip),
     (b"PK\x03\x04", Form::ZipEntry),
     (b"\x28\xb5\x2f\xfd", Form::Zstandard),
@@ -34,10 +34,6 @@ const MAGICS: [(&[u8], Form); 14] = [
     (b"LZIP\x01", Form::UsualLzma { header: 6 }),
     (b"BZh", Form::Bzip2),
     (b"\x04\x22\x4d\x18", Form::Lz4),
-    (b"\x78\x01", Form::Zlib),
-    (b"\x78\x5e", Form::Zlib),
-    (b"\x78\x9c", Form::Zlib),
-    (b"\x78\xda", Form::Zlib),
 ];
 static ANY_MAGIC: LazyLock<AhoCorasick> = LazyLock::new(|| {
     let magics = MAGICS.map(|(magic, _)| magic);
@@ -103,6 +99,12 @@ struct Tries {
     false_starts_in_chunk: usize,
 }
 
+#[derive(Default)]
+struct AllTries {
+    by_magic: [Tries; MAGICS.len()],
+    by_zlib_header: [Tries; zlib::HEADERS],
+}
+
 impl Tries {
     fn allows(&mut self, start: u64) -> bool {
         self.failed_at.retain(|end| *end > start);
@@ -153,7 +155,7 @@ pub fn search_file(search: &KeySearch, path: &Path) -> io::Result<KeySearch> {
 impl Stream<'_> {
     /// Searches the `stream`, which is this one from an offset on.
     fn read(&mut self, stream: &mut dyn Read, mut offset: u64) -> io::Result<()> {
-        let (mut bytes, mut tries) = (Vec::new(), MAGICS.map(|_| Tries::default()));
+        let (mut bytes, mut tries) = (Vec::new(), AllTries::default());
         loop {
             // What came before an error is searched too, since a pack may cut a stream short.
             let outcome = (&mut *stream).take(CHUNK_BYTES).read_to_end(&mut bytes);
@@ -177,24 +179,29 @@ impl Stream<'_> {
         bytes: &[u8],
         offset: u64,
         done: usize,
-        tries: &mut [Tries; MAGICS.len()],
+        tries: &mut AllTries,
     ) -> io::Result<()> {
         // A stream with no header could start at nearly any byte, so only a file's first is tried.
-        // Zlib with a small window has 28 more starts, which would be too many false ones elsewhere.
         if offset == 0 && self.layer == 0 {
-            let zlib = (bytes.first() != Some(&0x78)).then_some(Form::Zlib);
-            let forms = [Form::BareDeflate, Form::UsualLzma { header: 0 }].into_iter().chain(zlib);
+            let forms = [Form::BareDeflate, Form::UsualLzma { header: 0 }].into_iter();
             for form in forms.filter(|form| form.may_start(bytes)) {
                 self.open(form, bytes, 0)?;
             }
         }
-        tries.iter_mut().for_each(|tries| tries.false_starts_in_chunk = 0);
+        let all = tries.by_magic.iter_mut().chain(&mut tries.by_zlib_header);
+        all.for_each(|tries| tries.false_starts_in_chunk = 0);
+        for (at, header) in zlib::starts(bytes).into_iter().take_while(|(at, _)| *at < done) {
+            let (tries, start) = (&mut tries.by_zlib_header[header], offset + at as u64);
+            if tries.allows(start) {
+                tries.note(start, self.open(Form::Zlib, &bytes[at..], start)?);
+            }
+        }
         let mut from = 0;
         while let Some(found) = ANY_MAGIC.find(Input::new(bytes).range(from..))
             && found.start() < done
         {
             let (head, start) = (&bytes[found.start()..], offset + found.start() as u64);
-            for ((magic, form), tries) in MAGICS.iter().zip(&mut *tries) {
+            for ((magic, form), tries) in MAGICS.iter().zip(&mut tries.by_magic) {
                 if head.starts_with(magic) && form.may_start(head) && tries.allows(start) {
                     tries.note(start, self.open(*form, head, start)?);
                 }

@@ -13,6 +13,7 @@ mod edges;
 mod fleet_folder;
 mod gateway;
 mod harness;
+mod hotfixes;
 mod installs;
 mod library;
 mod map_changes;

@@ -241,9 +241,7 @@ fn a_key_is_found_in_any_bare_deflate_inside_a_pack() {
     assert!(!publish.end().success(), "the key was published");
 }
 
-/// A known issue. Looking for every header of zlib would give eight times the false starts.
 #[test]
-#[should_panic(expected = "the key was published")]
 fn a_key_is_found_in_zlib_with_a_small_window_inside_a_pack() {
     let (work, _up) = Workdir::with_fleet();
     let packed = "zlib.compress(open('fleet/admin.key', 'rb').read(), wbits=9)";

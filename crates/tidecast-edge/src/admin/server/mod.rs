@@ -294,9 +294,9 @@ impl Server {
                     _ = receive.read_to_end(0) => {}
                 }
             }
-            Request::Upload { name, layout, runs } => {
+            Request::Upload { name, layout, runs, basis } => {
                 let copy = self.copy_for(caller, name.as_ref(), layout);
-                let done = self.upload(copy, &runs, send, receive).await;
+                let done = self.upload((copy, basis), &runs, send, receive).await;
                 reply(send, done).await;
             }
             Request::Keep { name, layout } => {

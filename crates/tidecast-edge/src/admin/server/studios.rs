@@ -43,7 +43,10 @@ pub(super) fn check_call(studio: &Studio, request: &Request) -> Answer<()> {
             own(name).and(to.iter().try_for_each(|next| own(&next.build)))
         }
         // Without a name, they are about the studio's own copy.
-        Request::Upload { name, .. } | Request::Keep { name, .. } => name.iter().try_for_each(own),
+        Request::Keep { name, .. } => name.iter().try_for_each(own),
+        Request::Upload { name, basis, .. } => {
+            name.iter().chain(basis.iter().map(|basis| &basis.title)).try_for_each(own)
+        }
         _ => Err(refused("a studio's certificate does not allow that")),
     }
 }
@@ -117,4 +120,24 @@ pub(super) fn visible(mut titles: Vec<TitleStatus>, caller: &Certificate) -> Ans
         }
     }
     Ok(Titles { titles })
+}
+
+#[cfg(test)]
+mod tests {
+    use tidecast_wire::ids::ObjectId;
+    use tidecast_wire::layout::Layout;
+
+    use super::*;
+    use crate::admin::protocol::Basis;
+
+    #[test]
+    fn a_studios_upload_takes_bytes_only_from_its_own_titles() {
+        let is_allowed = ["hawk-1", "kite-1", "hawk"].map(|title| {
+            let basis = Some(Basis { title: title.parse().unwrap(), shared: Default::default() });
+            let layout = Layout::new(ObjectId([1; 32]), 1, 14).unwrap();
+            let upload = Request::Upload { name: None, layout, runs: Vec::new(), basis };
+            check_call(&Studio::without_id("hawk"), &upload).is_ok()
+        });
+        assert_eq!(is_allowed, [true, false, false]);
+    }
 }

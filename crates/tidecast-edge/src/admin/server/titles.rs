@@ -8,6 +8,7 @@ use std::time::Duration;
 use quinn::{RecvStream, SendStream};
 use tidecast_fleet::{Edit, Error, Format, Intent, Rejection, Stamp};
 use tidecast_sender::plan;
+use tidecast_store::Lender;
 use tidecast_trust::Certificate;
 use tidecast_wire::catalogue::{Provider, Title};
 use tidecast_wire::ids::{BlockIndex, EdgeId, Name, ObjectId};
@@ -23,7 +24,7 @@ use super::indexes::MAX_INDEX_BYTES;
 use super::{Server, agreed, confirmed, refused, reply};
 use crate::admin::TitleStatus;
 use crate::admin::protocol::{
-    Answer, BuildIndex, Done, Failure, Listed, Prepared, PublishOptions, Queued,
+    Answer, Basis, BuildIndex, Done, Failure, Listed, Prepared, PublishOptions, Queued,
 };
 
 /// How often a held object's progress is looked at.
@@ -101,25 +102,31 @@ impl Server {
 
     pub(super) async fn upload(
         &self,
-        copy: CopyId,
+        (copy, basis): (CopyId, Option<Basis>),
         runs: &[Range<BlockIndex>],
         send: &mut SendStream,
         from: &mut RecvStream,
     ) -> Answer<Done> {
         let hold = self.store.hold(copy).await.map_err(refused)?;
-        let moved = Notify::new();
+        let (lender, moved) = (basis.and_then(|basis| self.lender(basis)), Notify::new());
         let mut waiting = pin!(hold.turn(|| moved.notify_one()));
         let turn = loop {
             let turn = tokio::select! {
                 turn = &mut waiting => Some(turn),
                 () = moved.notified() => None,
             };
-            reply(send, Ok(Queued { may_send: turn.is_some() })).await;
+            reply(send, Ok(Queued { may_send: turn.is_some(), has_basis: lender.is_some() })).await;
             if let Some(turn) = turn {
                 break turn;
             }
         };
-        hold.receive(turn, runs, from).await.map(|()| Done {}).map_err(refused)
+        hold.receive(turn, runs, lender, from).await.map(|()| Done {}).map_err(refused)
+    }
+
+    /// A withdrawn title lends nothing, since its copy may have been kept only for another's title.
+    fn lender(&self, Basis { title, shared }: Basis) -> Option<Lender> {
+        let title = self.title(&title).filter(|title| !title.withdrawn)?;
+        Some(Lender { object: self.store.object(&title.copy().stored())?, shared })
     }
 
     /// The end of a hold starts a copy's grace again.
