@@ -97,7 +97,7 @@ impl Source for Shelf<'_> {
         for lacking in unpacker.lacking() {
             for start in lacking.clone().step_by(SPAN_BYTES as usize) {
                 let span = start..lacking.end.min(start + SPAN_BYTES);
-                unpacker.take(disk, start, &read(&title, &span))?;
+                unpacker.take(disk, start, &read(&title, &span), &mut || Ok(()))?;
             }
         }
         Ok(())

@@ -41,7 +41,7 @@ pub use publish::{
     Build, Contents, FrameMap, Gatherer, Listing, OutwardLinks, Release, Report, Task, Titles,
 };
 pub use tidecast_wire::product::Product;
-pub use update::{Onto, Replaced, Stage, put_back};
+pub use update::{Need, Onto, Plan, Replaced, Stage, put_back};
 
 /// The formats, and the update apart from its disk and network. They are public for tests and
 /// benchmarks that need no fleet.
@@ -55,7 +55,7 @@ pub mod internals {
     pub use crate::manifest::{Draft, Kind, Manifest, PieceHash, hash_piece};
     pub use crate::pack::{Buffers, Copy, Extent, Recipe, Table};
     pub use crate::update::{
-        Outcome, PiecesTable, Record, Request, Source, Stamp, Unpacker, preload, put_back_on,
-        update,
+        Labour, Outcome, PiecesTable, Record, Request, Source, Stamp, Unpacker, inquire, preload,
+        put_back_on, update,
     };
 }

@@ -148,6 +148,31 @@ typedef int32_t tidecast_event_kind;
 #endif // __STDC_VERSION__ >= 202311L
 #endif // __cplusplus
 
+// What a folder needs to be a build.
+enum tidecast_need
+#if defined(__cplusplus) || __STDC_VERSION__ >= 202311L
+  : uint32_t
+#endif // defined(__cplusplus) || __STDC_VERSION__ >= 202311L
+ {
+    // It has the build, and no file is missing. A download to it would make a full check.
+    TIDECAST_NEED_NOTHING = 0,
+    // It has no version of the game.
+    TIDECAST_NEED_INSTALL = 1,
+    // It has another version.
+    TIDECAST_NEED_UPDATE = 2,
+    // It has the build, but for some files.
+    TIDECAST_NEED_REPAIR = 3,
+    // An update was cut short, and the game must not run until one has ended.
+    TIDECAST_NEED_FINISH = 4,
+};
+#ifndef __cplusplus
+#if __STDC_VERSION__ >= 202311L
+typedef enum tidecast_need tidecast_need;
+#else
+typedef uint32_t tidecast_need;
+#endif // __STDC_VERSION__ >= 202311L
+#endif // __cplusplus
+
 // The kinds of action. The numbers never change, and a kind that you don't know can be ignored.
 enum tidecast_action_kind
 #if defined(__cplusplus) || __STDC_VERSION__ >= 202311L
@@ -233,7 +258,7 @@ typedef struct tidecast_progress {
     uint32_t waiting_for_turn;
     // 1 if the storage, and not the network, is holding it up.
     uint32_t waiting_for_storage;
-    // Bytes proven, or received and waiting to be decoded. Show this in a progress bar.
+    // Bytes proven, or received and waiting to be decoded. Show this in a file's progress bar.
     uint64_t received_bytes;
     // 1 if it is decoding what it has received.
     uint64_t decoding;
@@ -248,6 +273,11 @@ typedef struct tidecast_progress {
     uint32_t reserved;
     // 1 once a download to a folder has ended with every file read and found right. It stays 0 after a quick update.
     uint64_t verified;
+    // For a folder, how much of the whole job's time has gone, from 0 to 1. It never falls, and is 1 only once the
+    // job is done. Show this in a folder's progress bar.
+    double fraction;
+    // For a folder, about how long the rest will take once it is not paused. It is negative while that can't be told.
+    double seconds_left;
 } tidecast_progress;
 
 // The bytes from `start` up to, and not including, `end`. This struct never grows.
@@ -362,6 +392,29 @@ typedef struct tidecast_paused {
     uint8_t hash[32];
 } tidecast_paused;
 
+// What `tidecast_download_to_folder` would do, as far as the folder's record and the names of its files show.
+// Damage to files that a patch needs will cost more than it says.
+typedef struct tidecast_plan {
+    // `sizeof(tidecast_plan)`.
+    size_t size;
+    // What there is to do.
+    tidecast_need need;
+    // How many patches it would take.
+    uint32_t patches;
+    // The bytes in the build's files.
+    uint64_t build_bytes;
+    // About how many bytes it would download, beyond what a preload or an earlier try has left.
+    uint64_t download_bytes;
+    // The bytes of the new build that the folder lacks in their places.
+    uint64_t changed_bytes;
+    // About how much free room it needs, on a disk whose files can have holes.
+    uint64_t room_bytes;
+    // The hash of the build that the name stands for, which the option `expected_hash` pins.
+    uint8_t hash[32];
+    // That of the version that the folder holds, or zeros if none is known.
+    uint8_t installed_hash[32];
+} tidecast_plan;
+
 // An IP address and a port. This struct never grows.
 typedef struct tidecast_address {
     // In network order. An IPv4 address has the first four.
@@ -436,7 +489,7 @@ void tidecast_client_free(struct tidecast_client *client);
 tidecast_status tidecast_download_progress(const struct tidecast_download *download,
                                            struct tidecast_progress *progress);
 
-// Stops taking anything from the line. Blocks that were already asked for still arrive.
+// Stops taking anything from the line, and a folder's work on the disk. Blocks that were already asked for still arrive.
 tidecast_status tidecast_download_pause(const struct tidecast_download *download);
 
 // Undoes `tidecast_download_pause`.
@@ -580,6 +633,13 @@ tidecast_status tidecast_paused_list(const char *folder,
 // Deletes the working files of the paused download with this `path`. A finished file that it was to
 // replace stays. While a download or a `tidecast_file` has them, it gives `TIDECAST_STATUS_IN_USE`.
 tidecast_status tidecast_paused_discard(const char *path);
+
+// Fills `plan`, and changes nothing in the folder at `path`, so the game may be running. It fails as
+// `tidecast_download_to_folder` would if that holds another game. This counts as the download's one run, and waits as
+// that would.
+tidecast_status tidecast_download_plan(const struct tidecast_download *download,
+                                       const char *path,
+                                       struct tidecast_plan *plan);
 
 // Makes a decoder, at or after the first `DECODE` action. On failure, `*decoder` is NULL.
 tidecast_status tidecast_decoder_new(const struct tidecast_receiver *receiver,

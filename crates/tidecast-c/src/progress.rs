@@ -21,7 +21,7 @@ pub struct Progress {
     pub waiting_for_turn: u32,
     /// 1 if the storage, and not the network, is holding it up.
     pub waiting_for_storage: u32,
-    /// Bytes proven, or received and waiting to be decoded. Show this in a progress bar.
+    /// Bytes proven, or received and waiting to be decoded. Show this in a file's progress bar.
     pub received_bytes: u64,
     /// 1 if it is decoding what it has received.
     pub decoding: u64,
@@ -36,6 +36,11 @@ pub struct Progress {
     pub reserved: u32,
     /// 1 once a download to a folder has ended with every file read and found right. It stays 0 after a quick update.
     pub verified: u64,
+    /// For a folder, how much of the whole job's time has gone, from 0 to 1. It never falls, and is 1 only once the
+    /// job is done. Show this in a folder's progress bar.
+    pub fraction: f64,
+    /// For a folder, about how long the rest will take once it is not paused. It is negative while that can't be told.
+    pub seconds_left: f64,
 }
 
 /// What a download to a folder is doing. With several patches, it goes through these for each.
@@ -52,7 +57,7 @@ pub enum Stage {
     Finishing = 3,
 }
 
-// SAFETY: integers that fill whole words.
+// SAFETY: numbers that fill whole words.
 unsafe impl Growable for Progress {
     const FIRST_SIZE: usize = offset_of!(Self, waiting_for_storage) + size_of::<u32>();
 }
@@ -74,6 +79,8 @@ impl From<tidecast_receiver::Progress> for Progress {
             stage: Stage::Downloading,
             reserved: 0,
             verified: 0,
+            fraction: 0.0,
+            seconds_left: -1.0,
         }
     }
 }

@@ -686,8 +686,16 @@ static void quick_updates(void) {
     tidecast_download *it = download_of("fix-1");
     OK(tidecast_download_to_folder(it, "fixed", NULL));
     CHECK(last_of(it).verified == 1 && system("echo loud >fixed/settings") == 0);
+    tidecast_plan plan = {.size = sizeof plan};
+    INVALID(tidecast_download_plan(it = download_of("fix-2"), "fixed", NULL), "plan");
+    OK(tidecast_download_plan(it, "fixed", &plan));
+    CHECK(plan.need == TIDECAST_NEED_UPDATE && plan.patches == 1 && plan.changed_bytes == 2 && plan.download_bytes < 1000);
+    CHECK(last_of(it).fraction == 0 && system("grep -qx 1 fixed/code") == 0);
     int left = 0;
-    OK(tidecast_download_to_folder(it = download_of("fix-2"), "fixed", NULL));
+    OK(tidecast_download_to_folder(it = pinned_to("fix-2", plan.hash), "fixed", NULL));
+    tidecast_progress now = {.size = sizeof now};
+    OK(tidecast_download_progress(it, &now));
+    CHECK(now.fraction == 1 && now.seconds_left == 0);
     OK(tidecast_download_left(it, count_left, &left));
     CHECK(left == 1 && last_of(it).verified == 0 && system("grep -qx 2 fixed/code && grep -qx loud fixed/settings") == 0);
     tidecast_options options = {.size = sizeof options, .name = "fix-1", .token = token, .full_check = 1};

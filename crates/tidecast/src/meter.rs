@@ -8,22 +8,34 @@ use crate::output::note;
 
 const LINE_INTERVAL: Duration = Duration::from_secs(2);
 const TEMPLATE: &str = "{percent:>3}% {bar:20} {decimal_bytes}/{decimal_total_bytes} {decimal_bytes_per_sec} {wide_msg}";
+const SHARE_TEMPLATE: &str = "{percent:>3}% {bar:20} of {decimal_total_bytes}, {wide_msg}";
 
 pub struct Meter {
     bar: ProgressBar,
     last_line: Instant,
+    shows_share: bool,
 }
 
 impl Meter {
     pub fn new() -> Self {
         let style = ProgressStyle::with_template(TEMPLATE).expect("the template is well formed");
         let bar = ProgressBar::no_length().with_style(style).with_finish(ProgressFinish::AndClear);
-        Self { bar, last_line: Instant::now() }
+        Self { bar, last_line: Instant::now(), shows_share: false }
     }
 
     /// Prints a line that stays.
     pub fn say(&self, line: &str) {
         self.bar.suspend(|| note!("{line}"));
+    }
+
+    /// Shows a `fraction` of the work on so many bytes. That has no speed, since it is not of the bytes themselves.
+    pub fn show_share(&mut self, fraction: f64, total: u64, remark: String) {
+        if !std::mem::replace(&mut self.shows_share, true) {
+            self.bar.set_style(
+                ProgressStyle::with_template(SHARE_TEMPLATE).expect("the template is well formed"),
+            );
+        }
+        self.show((fraction * total as f64) as u64, total, remark);
     }
 
     /// `total` is 0 while it is not known.

@@ -1,18 +1,30 @@
 //! Steers an install from any thread.
 
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::thread;
+use std::time::{Duration, Instant};
 
 use tidecast_console::{Control, Download, Progress, Tokens};
 
-use crate::update::{Replaced, Stage};
+use super::estimate::{Estimate, Limit, Load, Sample};
+use crate::update::{Labour, Replaced, Stage};
+
+/// How often the estimate is brought up to date, and work that is paused looks whether it may go on.
+const TICK: Duration = Duration::from_millis(20);
 
 /// A handle on an [`Install`](crate::Install). It steers each of its downloads in turn.
 #[derive(Clone, Default)]
 pub struct InstallControl(Arc<Mutex<Shared>>);
 
 /// How far an install has come.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct InstallProgress {
+    /// How much of the whole job's time has gone, from 0 to 1. It never falls, and is 1 only once the job is done.
+    pub fraction: f64,
+    /// About how long the rest will take once it is not paused, if that can be told yet.
+    pub time_left: Option<Duration>,
+    /// The bytes in the build's files, or 0 until its index has come.
+    pub build_bytes: u64,
     /// What it is doing on the disk. It may go through a stage more than once.
     pub stage: Stage,
     /// The bytes of that stage that are done.
@@ -36,17 +48,31 @@ struct Shared {
     progress: InstallProgress,
     replaced: Vec<Replaced>,
     left: Vec<String>,
+    books: Books,
+}
+
+/// The work that the estimate goes by.
+#[derive(Default)]
+struct Books {
+    /// The disk's. The line's is in the downloads' counts.
+    done: Load,
+    /// Of the line's, only the downloads that have not started. It is `None` until anything is known.
+    left: Option<Load>,
+    /// The length of the present download, until an edge has offered it.
+    starting: u64,
+    sampled: Option<Instant>,
+    estimate: Estimate,
 }
 
 impl InstallControl {
-    /// Stops downloading. What has arrived is still applied.
+    /// Stops downloading, and the work on the disk. If the folder has a journal, the game still can't run meanwhile.
     pub fn pause(&self) {
-        self.change(|shared| shared.is_paused = true);
+        self.change(|shared| shared.set_paused(true));
     }
 
     /// Undoes [`Self::pause`].
     pub fn resume(&self) {
-        self.change(|shared| shared.is_paused = false);
+        self.change(|shared| shared.set_paused(false));
     }
 
     /// Ends the install. A new one resumes it.
@@ -80,7 +106,16 @@ impl InstallControl {
             Stage::Downloading => (download.received_bytes, download.total_bytes),
             _ => (done_bytes, total_bytes),
         };
-        InstallProgress { stage, done_bytes, total_bytes, download }
+        let (fraction, time_left) =
+            (shared.books.estimate.fraction(), shared.books.estimate.time_left());
+        InstallProgress {
+            fraction,
+            time_left,
+            done_bytes,
+            total_bytes,
+            download,
+            ..shared.progress
+        }
     }
 
     /// Whether the disk or a decode is what it waits for, and not the network.
@@ -102,8 +137,50 @@ impl InstallControl {
         self.shared().left.clone()
     }
 
-    pub(super) fn note_left(&self, left: Vec<String>) {
-        self.shared().left = left;
+    /// Says that the install has succeeded.
+    pub(super) fn end(&self, left: Vec<String>) {
+        let mut shared = self.shared();
+        shared.left = left;
+        shared.books.estimate.end();
+    }
+
+    pub(super) fn note_size(&self, build_bytes: u64) {
+        self.shared().progress.build_bytes = build_bytes;
+    }
+
+    /// See [`Source::expect`](crate::update::Source::expect).
+    pub(super) fn expect(&self, labour: Labour, bytes: u64) {
+        *self.shared().books.left.get_or_insert_default().of(labour) = bytes;
+    }
+
+    /// See [`Source::count`](crate::update::Source::count).
+    pub(super) fn count(&self, labour: Labour, bytes: u64) {
+        let books = &mut self.shared().books;
+        *books.done.of(labour) += bytes;
+        if let Some(left) = books.left.as_mut().map(|left| left.of(labour)) {
+            *left = left.saturating_sub(bytes);
+        }
+    }
+
+    /// Says that the download which has just started is one of those that were expected, and has so many bytes.
+    pub(super) fn note_start(&self, length: u64) {
+        let books = &mut self.shared().books;
+        books.left.iter_mut().for_each(|left| left.line = left.line.saturating_sub(length));
+        books.starting = length;
+    }
+
+    /// Whether work on the disk should wait.
+    pub(super) fn is_held(&self) -> bool {
+        let shared = self.shared();
+        shared.is_paused && !shared.is_cancelled && !tidecast_threads::halt::is_on()
+    }
+
+    /// Holds up a thread of the present download while the install is paused, unless that download is being ended.
+    pub(super) fn wait_while_held(&self) {
+        let is_ending = || self.shared().present.as_ref().is_some_and(Control::is_cancelled);
+        while self.is_held() && !is_ending() {
+            thread::sleep(TICK);
+        }
     }
 
     pub(super) fn note(&self, replaced: Replaced) {
@@ -114,6 +191,9 @@ impl InstallControl {
     pub(super) fn report(&self, stage: Stage, done_bytes: u64, total_bytes: u64) -> bool {
         let mut shared = self.shared();
         shared.progress = InstallProgress { stage, done_bytes, total_bytes, ..shared.progress };
+        if shared.books.sampled.is_none_or(|at| at.elapsed() >= TICK) {
+            shared.sample();
+        }
         !shared.is_cancelled && !tidecast_threads::halt::is_on()
     }
 
@@ -134,7 +214,8 @@ impl InstallControl {
     /// Closes the account of the present download.
     pub(super) fn release(&self) {
         self.change(|shared| {
-            (shared.progress.download, shared.present) = (shared.download(), None)
+            (shared.progress.download, shared.present) = (shared.download(), None);
+            shared.books.starting = 0;
         });
     }
 
@@ -157,7 +238,45 @@ impl InstallControl {
     }
 }
 
+impl Load {
+    fn of(&mut self, labour: Labour) -> &mut u64 {
+        match labour {
+            Labour::Download => &mut self.line,
+            Labour::Staging => &mut self.beside,
+            Labour::Other => &mut self.after,
+        }
+    }
+}
+
 impl Shared {
+    fn set_paused(&mut self, is_paused: bool) {
+        self.is_paused = is_paused;
+        self.sample();
+    }
+
+    fn sample(&mut self) {
+        let Some(mut left) = self.books.left else { return };
+        let InstallProgress { stage, done_bytes, total_bytes, .. } = self.progress;
+        let arriving = self.present.as_ref().map_or(0, |present| match present.progress() {
+            Progress { total_bytes: 0, .. } => self.books.starting.max(1),
+            now => now.total_bytes.saturating_sub(now.received_bytes),
+        });
+        left.line += arriving;
+        if stage == Stage::Checking {
+            left.after = left.after.max(total_bytes - done_bytes);
+        }
+        let is_held_up = self.present.as_ref().is_some_and(Control::is_waiting_for_sink);
+        let limit = match stage {
+            _ if self.is_paused => Limit::Player,
+            Stage::Downloading if arriving > 0 && !is_held_up => Limit::Line,
+            _ => Limit::Disk,
+        };
+        let Progress { multicast_bytes, unicast_bytes, .. } = self.download();
+        let done = Load { line: multicast_bytes + unicast_bytes, ..self.books.done };
+        let at = *self.books.sampled.insert(Instant::now());
+        self.books.estimate.update(Sample { at, done, left, limit });
+    }
+
     fn download(&self) -> Progress {
         let earlier = self.progress.download;
         let Some(present) = self.present.as_ref().map(Control::progress) else { return earlier };

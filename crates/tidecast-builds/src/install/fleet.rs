@@ -22,7 +22,7 @@ use super::unpacking::UnpackingSink;
 use crate::disk::Folder;
 use crate::error::{Error, Result, cant, require};
 use crate::index::{Index, Part};
-use crate::update::{Replaced, Source, Stage, Unpacker, WORTH_A_CHANNEL, is_withheld};
+use crate::update::{Labour, Replaced, Source, Stage, Unpacker, WORTH_A_CHANNEL, is_withheld};
 
 /// How often a wait for bytes looks whether they have come.
 const POLL: Duration = Duration::from_millis(20);
@@ -55,6 +55,8 @@ pub struct Arriving {
     /// These have nothing if the title is not stored.
     reader: ProvenReader,
     path: String,
+    /// If it is unpacked, with the room that its pieces had yet to take when that was last counted.
+    unpacker: Option<(Arc<Unpacker>, u64)>,
 }
 
 /// A download on its thread. It is cancelled when this is dropped.
@@ -180,7 +182,7 @@ impl Fleet<'_> {
         let arriving = self.arriving.as_mut().expect("a download was started");
         while arriving.transfer.thread.is_some() && !is_enough(&arriving.reader) {
             self.control.report(Stage::Downloading, 0, 0);
-            arriving.transfer.poll(POLL, self.events)?;
+            arriving.poll(POLL, self.events)?;
         }
         Ok(arriving)
     }
@@ -193,17 +195,26 @@ impl Source for Fleet<'_> {
             FileSink::in_own_folder(self.folder.join(path)).map_err(cant("download to", path))?;
         let multicast = self.options.multicast && part.length >= WORTH_A_CHANNEL;
         let (reader, transfer) = (sink.reader(), self.spawn_part(part, multicast, closing(sink))?);
-        self.arriving = Some(Arriving { transfer, reader, path: path.into() });
+        self.arriving = Some(Arriving { transfer, reader, path: path.into(), unpacker: None });
+        self.control.note_start(part.length);
         Ok(())
     }
 
     fn unpack(&mut self, unpacker: Arc<Unpacker>) -> Result<()> {
         self.stop();
         let multicast = self.options.multicast && unpacker.part().length >= WORTH_A_CHANNEL;
-        let sink = UnpackingSink::new(unpacker.clone(), Folder::open(&self.folder)?, multicast)?;
+        let sink = UnpackingSink::new(
+            unpacker.clone(),
+            Folder::open(&self.folder)?,
+            multicast,
+            self.control.clone(),
+        )?;
         let transfer = self.spawn_part(unpacker.part(), multicast, closing(sink))?;
         let (reader, path) = Default::default();
-        self.arriving = Some(Arriving { transfer, reader, path });
+        let room = unpacker.room_needed();
+        self.control.note_start(unpacker.part().length);
+        self.control.expect(Labour::Staging, room);
+        self.arriving = Some(Arriving { transfer, reader, path, unpacker: Some((unpacker, room)) });
         Ok(())
     }
 
@@ -254,7 +265,14 @@ impl Source for Fleet<'_> {
 
     fn report(&mut self, stage: Stage, done: u64, total: u64) -> Result<()> {
         if let Some(arriving) = &mut self.arriving {
-            arriving.transfer.poll(Duration::ZERO, self.events)?;
+            arriving.poll(Duration::ZERO, self.events)?;
+        }
+        // A download that is waited for is paused itself, and its events must still be passed on.
+        while stage != Stage::Downloading && self.control.is_held() {
+            match self.arriving.as_mut().filter(|it| it.transfer.thread.is_some()) {
+                Some(arriving) => arriving.poll(POLL, self.events)?,
+                None => thread::sleep(POLL),
+            }
         }
         let is_downloading = stage == Stage::Downloading
             || self.arriving.as_ref().is_some_and(|it| it.transfer.thread.is_some());
@@ -270,8 +288,28 @@ impl Source for Fleet<'_> {
         }
     }
 
+    fn expect(&mut self, labour: Labour, bytes: u64) {
+        self.control.expect(labour, bytes);
+    }
+
+    fn count(&mut self, labour: Labour, bytes: u64) {
+        self.control.count(labour, bytes);
+    }
+
     fn tell(&mut self, replaced: Replaced) {
         self.control.note(replaced);
+    }
+}
+
+impl Arriving {
+    /// [`Transfer::poll`], and counts what has been staged meanwhile.
+    fn poll(&mut self, patience: Duration, tell: &mut dyn FnMut(Event)) -> Result<()> {
+        self.transfer.poll(patience, tell)?;
+        if let Some((unpacker, counted)) = &mut self.unpacker {
+            let now = unpacker.room_needed();
+            self.transfer.install.count(Labour::Staging, std::mem::replace(counted, now) - now);
+        }
+        Ok(())
     }
 }
 

@@ -1,6 +1,7 @@
 //! Installs a build from a fleet.
 
 mod control;
+mod estimate;
 mod fleet;
 mod ranges;
 mod unpacking;
@@ -18,7 +19,7 @@ use crate::disk::{Disk, Folder};
 use crate::error::{Result, cant};
 use crate::index::Index;
 use crate::manifest::BuildId;
-use crate::update::{Outcome, Request, Source, preload, update};
+use crate::update::{Outcome, Plan, Request, Source, inquire, preload, update};
 
 /// Installs, updates or repairs one folder.
 pub struct Install {
@@ -120,7 +121,19 @@ impl Install {
     /// Makes `folder` the build, and tells `events` on this thread what its downloads do meanwhile.
     /// Like a download, it retries whatever can pass until it is cancelled.
     pub fn run(self, folder: impl AsRef<Path>, events: &mut dyn FnMut(Event)) -> Result<Installed> {
-        self.work_on(folder.as_ref(), events, update)
+        self.install(folder.as_ref(), events, update)
+    }
+
+    /// Says what [`Self::run`] would do, and changes nothing, so the game may be running. It fails as that would if the
+    /// folder holds another game.
+    pub fn plan(self, folder: impl AsRef<Path>, events: &mut dyn FnMut(Event)) -> Result<Plan> {
+        let (_, plan) = self.work_on(folder.as_ref(), events, |path, fleet, index, request| {
+            match path.try_exists().map_err(cant("find", path.display()))? {
+                true => inquire(&mut Folder::open(path)?, fleet, index, request),
+                false => Ok(Plan::from_nothing(index)),
+            }
+        })?;
+        Ok(plan)
     }
 
     /// Downloads ahead of its release a build that was published as a preload, or the one that a
@@ -132,24 +145,44 @@ impl Install {
         events: &mut dyn FnMut(Event),
     ) -> Result<Installed> {
         self.options.name = self.options.name.preview().ok_or(crate::error::Error::NotABuild)?;
-        self.work_on(folder.as_ref(), events, |disk, source, preview, request| {
+        self.install(folder.as_ref(), events, |disk, source, preview, request| {
             preload(disk, source, preview, request).map(|()| Outcome::default())
         })
     }
 
-    fn work_on(
+    fn install(
         self,
         folder: &Path,
         events: &mut dyn FnMut(Event),
         work: impl Fn(&mut dyn Disk, &mut dyn Source, &Index, Request) -> Result<Outcome>,
     ) -> Result<Installed> {
+        let control = self.control();
+        let (index, outcome) = self.work_on(folder, events, |path, fleet, index, request| {
+            // The next index may be hours in coming, and the folder is free until then.
+            let folder = &mut Folder::lock(path)?;
+            fleet.folder = folder.path().into();
+            work(folder, fleet, index, request)
+        })?;
+        let Outcome { patches, is_verified, left } = outcome;
+        control.end(left);
+        let download = control.progress().download;
+        Ok(Installed { build: index.build, size: index.size, patches, is_verified, download })
+    }
+
+    /// Does `work` for the build that the name stands for, and again if a branch moves on meanwhile.
+    fn work_on<T>(
+        self,
+        folder: &Path,
+        events: &mut dyn FnMut(Event),
+        work: impl Fn(&Path, &mut Fleet, &Index, Request) -> Result<T>,
+    ) -> Result<(Index, T)> {
         // The application may change its directory while this waits for a release.
         let folder = &std::path::absolute(folder).map_err(cant("find", folder.display()))?;
         let (expected_product, replace) = (self.expected_product.clone(), self.replace);
         let checks_fully = self.checks_fully;
         let (expected, mut fleet) = (self.expected, self.fleet(events));
         let (mut given_up, mut repeats) = (None, 0);
-        let (index, Outcome { patches, is_verified, left }) = loop {
+        loop {
             let (index, given) = fleet.fetch_index()?;
             if let Some(expected) = expected.filter(|expected| *expected != index.build) {
                 let (expected, offered) = (ObjectId(expected.0), ObjectId(index.build.0));
@@ -166,20 +199,16 @@ impl Install {
             // Edges may disagree about a branch for a moment, and a crowd must not spin meanwhile.
             repeats = if given_up == Some(index.build) { repeats + 1 } else { 0 };
             fleet.rest(repeats)?;
-            // The next index may be hours in coming, and the folder is free until then.
-            let folder = &mut Folder::lock(folder)?;
-            (fleet.folder, fleet.full) = (folder.path().into(), Some(index.full.clone()));
+            fleet.full = Some(index.full.clone());
+            fleet.control.note_size(index.size);
             fleet.outwaits_expiry = true;
             fleet.follows_branch = request.branch.is_some();
             match work(folder, &mut fleet, &index, request) {
                 Err(error) if fleet.follows_branch && fleet::has_moved(&error) => fleet.stop(),
-                outcome => break (index, outcome?),
+                outcome => return Ok((index, outcome?)),
             }
             (fleet.follows_branch, given_up) = (false, Some(index.build));
-        };
-        fleet.control.note_left(left);
-        let download = fleet.control.progress().download;
-        Ok(Installed { build: index.build, size: index.size, patches, is_verified, download })
+        }
     }
 
     fn fleet(self, events: &mut dyn FnMut(Event)) -> Fleet<'_> {

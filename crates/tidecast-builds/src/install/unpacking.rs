@@ -10,6 +10,7 @@ use tidecast_console::{
     BlockSet, Layout, ProvenBlock, ProvenSpan, Scratch, ScratchFile, Sink, SinkError, SpanWriter,
 };
 
+use super::control::InstallControl;
 use crate::disk::{Disk, Folder, Stat};
 use crate::error::{Error, cant, malformed};
 use crate::manifest::{WORK, parent};
@@ -28,6 +29,7 @@ pub struct UnpackingSink {
 struct Writer {
     staging: Arc<Staging>,
     writes: Writes,
+    install: InstallControl,
 }
 
 struct Staging {
@@ -40,11 +42,12 @@ impl UnpackingSink {
         unpacker: Arc<Unpacker>,
         folder: Folder,
         uses_channels: bool,
+        install: InstallControl,
     ) -> Result<Self, Error> {
         let staging = Arc::new(Staging { unpacker, folder });
         let checkpoints = Checkpoints::start(staging.clone(), staging.rows_path());
         let checkpoints = checkpoints.map_err(tidecast_console::Error::from)?;
-        let writer = Arc::new(Writer { staging, writes: checkpoints.writes() });
+        let writer = Arc::new(Writer { staging, writes: checkpoints.writes(), install });
         Ok(Self { writer, checkpoints, uses_channels, repairs: 0 })
     }
 
@@ -111,8 +114,12 @@ impl Writer {
     /// Rows make way if the disk turns out to be full, as no count of its room is exact.
     fn write(&self, layout: &Layout, offset: u64, bytes: &[u8]) -> io::Result<()> {
         let Staging { unpacker, folder } = &*self.staging;
+        let go_on = &mut || {
+            self.install.wait_while_held();
+            Ok(())
+        };
         loop {
-            match unpacker.take(&mut folder.reader(), offset, bytes) {
+            match unpacker.take(&mut folder.reader(), offset, bytes, go_on) {
                 Ok(()) => return self.writes.add(layout, bytes.len()),
                 Err(error) if error.is_disk_full() && self.writes.make_way(layout)? => {}
                 Err(error) => return Err(to_io(error)),

@@ -7,7 +7,9 @@ use std::collections::BTreeSet;
 
 use super::guard::is_in_work;
 use super::journal::{Action, Journal};
-use super::keeping::{Departure, UNCONFIRMED, is_unreadable, plan_departures, rehouse, set_aside};
+use super::keeping::{
+    Departure, UNCONFIRMED, confirm, is_unreadable, plan_departures, rehouse, set_aside,
+};
 use super::site::Site;
 use super::survey::{Standing, Survey};
 use super::work::{TAKEN, Work, make_folder, slot};
@@ -46,7 +48,7 @@ pub fn clear(
         check_users(site, &departures, |it| &it.slot)?;
         keeping.iter().try_for_each(|action| action.perform(site, work))?;
         departures.iter_mut().try_for_each(|departure| departure.follow(&mut site.disk))?;
-        departures.iter().try_for_each(|departure| departure.confirm(site))?;
+        confirm(site, &departures)?;
         cleared.notes.replaced.extend(departures.iter().filter_map(Departure::replaced));
         site.disk.change(UNCONFIRMED, Change::Remove)?;
         cleared.write(&mut site.disk)
@@ -147,7 +149,7 @@ fn check_users(
 
 impl Action {
     fn perform(&self, site: &mut Site, work: &Work) -> Result<()> {
-        site.advance(0)?;
+        site.advance_by_entry()?;
         match self {
             Self::SetMode(path, _, mode) => site.rearrange(path, Change::SetMode(*mode)),
             Self::Move(from, to, None) => {

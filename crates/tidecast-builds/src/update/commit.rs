@@ -8,7 +8,7 @@ use super::guard::is_in_work;
 use super::keeping::is_unreadable;
 use super::room::bytes_of;
 use super::site::Site;
-use super::source::Stage;
+use super::source::{Labour, Stage};
 use super::survey::{Standing, Survey};
 use super::unread;
 use super::work::Work;
@@ -48,7 +48,7 @@ impl Commit<'_, '_> {
             let _harms_no_build = self.site.disk.change(folder, Change::RemoveIfEmpty);
         }
         for entry in wrong() {
-            self.site.advance(0)?;
+            self.site.advance_by_entry()?;
             match self.put(entry, &finished(self.site, entry)) {
                 Err(_) if self.site.disk.stat(entry.path)?.is_some() => {
                     return Err(Error::Changed(entry.path.into()));
@@ -103,6 +103,7 @@ impl Commit<'_, '_> {
         }
         let mut buffer = Vec::new();
         for piece in file.pieces().filter(|piece| !is_there[piece.number]) {
+            self.site.source.count(Labour::Other, piece.len as u64);
             self.site.advance(0)?;
             buffer.resize(piece.len, 0);
             let _shows_when_read_back = self.site.disk.read(from, piece.offset, &mut buffer);

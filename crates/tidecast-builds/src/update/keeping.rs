@@ -1,7 +1,7 @@
 //! The one rule by which bytes leave a game: each is a build's, or the disk has it under a name that stays.
 //!
 //! The [guard](super::guard) lets an update harm only what is in the work folder, and a file of the game gets
-//! there only as a [`Departure`]. Until every departure is [confirmed](Departure::confirm), all can be undone.
+//! there only as a [`Departure`]. Until every departure is [confirmed](confirm), all can be undone.
 //! So the rule reads the files that leave, and no others. Of one that comes back, it may leave some [unread](super::unread).
 
 use std::collections::{HashMap, HashSet};
@@ -175,18 +175,18 @@ impl Departure {
         Ok(())
     }
 
-    /// Fails unless what has come into the work folder is what was claimed, and the disk has what is kept of
-    /// it. Nothing can change it there.
-    pub fn confirm(&self, site: &mut Site) -> Result<()> {
+    /// Whether what was read of it before it moved still counts.
+    fn is_stamp_enough(&self, now: FileStat) -> bool {
+        // A move changes the stamp on every disk that keeps a change time. Elsewhere a tool can hide
+        // its writes, and anywhere a time is too coarse to stake a save on.
+        matches!(self.found, Stat::File(then) if then.stamp != now.stamp)
+            && now.size > KEPT_WHOLE_UP_TO
+    }
+
+    fn confirm(&self, site: &mut Site) -> Result<()> {
         let is_same = match (&self.found, site.disk.stat(&self.to)?) {
             _ if !is_in_work(&self.to) => true,
             (Stat::File(then), Some(Stat::File(now))) if then.is_shared == now.is_shared => {
-                // A move changes the stamp on every disk that keeps a change time. Elsewhere a tool can hide
-                // its writes, and anywhere a time is too coarse to stake a save on.
-                let is_stamp_enough = then.stamp != now.stamp && now.size > KEPT_WHOLE_UP_TO;
-                if !is_stamp_enough {
-                    site.forget(&self.to);
-                }
                 match &self.replaced_pieces {
                     None => site.hashes(&self.to, now)? == self.hashes,
                     Some(pieces) => {
@@ -225,6 +225,24 @@ impl Departure {
     fn draft(&self) -> String {
         draft_of(&self.slot)
     }
+}
+
+/// Fails unless all that has come into the work folder is what was claimed, and the disk has what is kept of it.
+/// Nothing can change it there.
+pub fn confirm(site: &mut Site, departures: &[Departure]) -> Result<()> {
+    let mut unread = Vec::new();
+    for departure in departures.iter().filter(|it| is_in_work(&it.to)) {
+        let Some(Stat::File(now)) = site.disk.stat(&departure.to)? else { continue };
+        if !departure.is_stamp_enough(now) {
+            site.forget(&departure.to);
+        }
+        if departure.replaced_pieces.is_none() && !site.has_read_any(&departure.to, now) {
+            unread.push((departure.to.clone(), now));
+        }
+    }
+    site.enter(Stage::Checking, unread.iter().map(|(_, file)| file.size).sum());
+    site.read_ahead(&unread)?;
+    departures.iter().try_for_each(|departure| departure.confirm(site))
 }
 
 /// Moves a file out of the work folder to `name`, or else to `spare`, and returns which.

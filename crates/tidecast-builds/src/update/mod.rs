@@ -7,6 +7,7 @@ mod clearing;
 mod commit;
 mod guard;
 mod identity;
+mod inquiry;
 mod journal;
 mod keeping;
 mod needs;
@@ -38,6 +39,7 @@ use std::slice;
 use std::sync::Arc;
 
 use identity::Identity;
+pub use inquiry::{Need, Plan};
 use journal::{Journal, Notes};
 pub use pieces::Table as PiecesTable;
 pub use put_back::{Onto, put_back, put_back_on};
@@ -48,7 +50,7 @@ pub use replaced::Replaced;
 use room::check_download_fits;
 use route::{Route, decode_manifest};
 use site::Site;
-pub use source::{Source, Stage};
+pub use source::{Labour, Source, Stage};
 use source::{fetch_one, read};
 use statement::{Found, Statement};
 use survey::Survey;
@@ -68,6 +70,8 @@ use crate::manifest::{BuildId, Manifest, WORK};
 const MAX_REPAIRS: usize = 3;
 /// A shorter title is over by unicast before a channel could be joined.
 pub(crate) const WORTH_A_CHANNEL: u64 = 256 << 10;
+/// Until its manifest is here, a patch is taken to change so many times its own length.
+const USUAL_GAIN: u64 = 8;
 /// An update that is refused keeps its downloads for the next try only if they are longer than this.
 const WORTH_KEEPING: u64 = 64 << 20;
 
@@ -123,6 +127,16 @@ pub fn preload(
     let outcome = update.preload();
     update.site.source.stop();
     outcome
+}
+
+/// Says what [`update`] would do, and changes nothing.
+pub fn inquire(
+    disk: &mut dyn Disk,
+    source: &mut dyn Source,
+    index: &Index,
+    request: Request,
+) -> Result<Plan> {
+    Update::new(Site::new(disk, source), index, request)?.inquire()
 }
 
 struct Update<'a> {
@@ -254,6 +268,7 @@ impl<'a> Update<'a> {
         }
         self.work.make_for_preload(&mut self.site.disk, self.index, target)?;
         self.by_any_route(|this, patches| {
+            this.site.source.expect(Labour::Download, length_of(&this.titles(patches)));
             for (_, part) in this.titles(patches) {
                 this.start(&part, patches).and_then(|()| this.site.source.finish())?;
             }
@@ -305,7 +320,10 @@ impl<'a> Update<'a> {
     }
 
     /// Tries the cheapest patches, and others or none if those can't be had. Returns how many it took.
-    fn by_any_route(&mut self, go: impl Fn(&mut Self, &[Patch]) -> Result<()>) -> Result<usize> {
+    fn by_any_route(
+        &mut self,
+        mut go: impl FnMut(&mut Self, &[Patch]) -> Result<()>,
+    ) -> Result<usize> {
         loop {
             let patches = self.cheapest()?;
             match (go(self, &patches), self.arriving.take()) {
@@ -368,6 +386,12 @@ impl<'a> Update<'a> {
         let is_first = !self.journal.notes.is_binding && !self.has_anything()?;
         let titles =
             if is_first || !patches.is_empty() { self.titles(patches) } else { Vec::new() };
+        let (download, size) = (length_of(&titles), self.index.size);
+        self.site.source.expect(Labour::Download, download);
+        let is_quick = self.site.stamps.is_some();
+        self.site
+            .source
+            .expect(Labour::Other, if is_quick { size.min(USUAL_GAIN * download) } else { size });
         if titles.is_empty() {
             let wanted = self.wanted()?;
             self.aim_at(wanted);
@@ -523,6 +547,10 @@ impl<'a> Update<'a> {
         };
         if is_futile && disk.stat(JOURNAL)?.is_none() { self.work.remove(disk) } else { Ok(()) }
     }
+}
+
+fn length_of(titles: &[(BuildId, Part)]) -> u64 {
+    titles.iter().map(|(_, part)| part.length).sum()
 }
 
 /// Whether the fleet won't give this console one title, though it may give it others.

@@ -19,9 +19,13 @@ pub fn check_download_fits(
     (growth, size): (u64, u64),
 ) -> Result<()> {
     let free = disk.room()?.free;
-    let all =
-        bytes.max(growth).saturating_add(allowance(size) + 2 * batch(size).max(PIECE) + 4 * PIECE);
+    let all = bytes.max(growth).saturating_add(margin(size));
     if bytes <= free { Ok(()) } else { Err(Error::DiskFull { needed: all - free }) }
+}
+
+/// The room that an update to a build of this size takes besides its downloads and its growth.
+pub fn margin(size: u64) -> u64 {
+    allowance(size) + 2 * batch(size).max(PIECE) + 4 * PIECE
 }
 
 /// How many bytes may be in two places at once.

@@ -9,13 +9,19 @@ use super::guard::Guard;
 use super::journal::Journal;
 use super::quick::{Glance, Stamps};
 use super::record::Stamp;
-use super::source::{Source, Stage};
+use super::source::{Labour, Source, Stage};
+use super::unpack::Unpacker;
 use crate::disk::{Change, Disk, FileStat, Proven, Stat, ToHash};
 use crate::error::Result;
 use crate::manifest::{BuildId, PIECE, PieceHash, hash_piece};
 
 /// Stands for the hash of a piece that can't be read, which is as good as damaged.
 pub const UNREADABLE: PieceHash = [0; 16];
+
+/// To move or make an entry takes about as long as to read so many bytes.
+pub const ENTRY_BYTES: u64 = 16 << 10;
+/// How many files are read in one go, which bounds the memory that their list takes.
+const AT_ONCE: usize = 16_384;
 
 /// Those of each piece of a file.
 pub type Hashes = Rc<[PieceHash]>;
@@ -27,6 +33,8 @@ pub struct Site<'a> {
     pub names: HashMap<BuildId, Name>,
     /// Whether the update does not fit beside the long files that it would rather keep whole.
     pub is_short_of_room: bool,
+    /// Whether a survey has read ahead all that it could. Later ones find few files changed.
+    pub has_surveyed: bool,
     /// The record's, if the update is a quick one.
     pub stamps: Option<Stamps>,
     /// By the hash of its place, the stamp that a file had before it was read, and its hashes.
@@ -34,8 +42,15 @@ pub struct Site<'a> {
     /// The same for files of which only some pieces were read.
     partly_seen: HashMap<PieceHash, (u64, PartlySeen)>,
     buffer: Vec<u8>,
-    /// The stage, with the bytes of it that are done and all its bytes.
-    progress: (Stage, u64, u64),
+    progress: Progress,
+}
+
+/// How many bytes of a stage are done.
+#[derive(Clone, Copy)]
+struct Progress {
+    stage: Stage,
+    done: u64,
+    total: u64,
 }
 
 #[derive(Default)]
@@ -48,13 +63,15 @@ struct PartlySeen {
 
 impl<'a> Site<'a> {
     pub fn new(disk: &'a mut dyn Disk, source: &'a mut dyn Source) -> Self {
-        let (buffer, progress) = (vec![0; PIECE as usize], (Stage::Checking, 0, 0));
+        let (buffer, progress) =
+            (vec![0; PIECE as usize], Progress { stage: Stage::Checking, done: 0, total: 0 });
         let (disk, (names, seen, partly_seen)) = (Guard::new(disk), Default::default());
         Self {
             disk,
             source,
             names,
             is_short_of_room: false,
+            has_surveyed: false,
             stamps: None,
             seen,
             partly_seen,
@@ -64,20 +81,32 @@ impl<'a> Site<'a> {
     }
 
     pub fn enter(&mut self, stage: Stage, total: u64) {
-        self.progress = (stage, 0, total);
+        self.progress = Progress { stage, done: 0, total };
+        if stage == Stage::Applying {
+            self.source.expect(Labour::Staging, total);
+        }
     }
 
-    /// Fails if the update should end.
+    /// Notes some bytes of work. It waits while the update is paused, and fails if that should end.
     pub fn advance(&mut self, bytes: u64) -> Result<()> {
-        let (stage, done, total) = &mut self.progress;
-        *done = (*done + bytes).min(*total);
-        self.source.report(*stage, *done, *total)
+        self.progress.advance(self.source, bytes)
+    }
+
+    /// The same for bytes of the stage that took no work.
+    pub fn skip(&mut self, bytes: u64) -> Result<()> {
+        self.progress.skip(self.source, bytes)
+    }
+
+    /// The same for an entry that is moved or made.
+    pub fn advance_by_entry(&mut self) -> Result<()> {
+        self.source.count(Labour::Other, ENTRY_BYTES);
+        self.skip(0)
     }
 
     /// The hashes of what the disk has for a file. It is read again only if it has changed.
     pub fn hashes(&mut self, path: &str, found: FileStat) -> Result<Hashes> {
         if let Some(hashes) = self.seen_whole(path, found) {
-            return self.advance(found.size).map(|()| hashes);
+            return self.skip(found.size).map(|()| hashes);
         }
         let all = Vec::from_iter(0..found.size.div_ceil(PIECE) as usize);
         let hashes = Hashes::from(self.hashes_at(path, found, &all)?);
@@ -115,8 +144,7 @@ impl<'a> Site<'a> {
     /// What a quick update need not look at again on its way to the journal's target.
     pub fn glance(&mut self, journal: &Journal) -> Result<Rc<Glance>> {
         let Some(stamps) = &mut self.stamps else { return Ok(Rc::default()) };
-        let (source, (stage, done, total)) = (&mut *self.source, self.progress);
-        stamps.glance(&mut self.disk, journal, &mut || source.report(stage, done, total))
+        stamps.glance(&mut self.disk, journal, &mut || self.progress.skip(self.source, 0))
     }
 
     /// Has a file read afresh, whatever its stamp.
@@ -134,6 +162,12 @@ impl<'a> Site<'a> {
     /// A file's hashes, if this run has read all of it and it has not changed since.
     pub fn seen_whole(&self, path: &str, found: FileStat) -> Option<Hashes> {
         Some(self.seen.get(&self.key(path)).filter(|it| it.0 == found.stamp)?.1.clone())
+    }
+
+    /// Whether it has read some of the file as it is now.
+    pub fn has_read_any(&self, path: &str, found: FileStat) -> bool {
+        let is_partly = self.partly_seen.get(&self.key(path)).is_some_and(|it| it.0 == found.stamp);
+        is_partly || self.seen_whole(path, found).is_some()
     }
 
     /// Whether a file differs from one with these hashes, if that is known well enough for it to stay.
@@ -169,11 +203,7 @@ impl<'a> Site<'a> {
     pub fn fresh_hashes_of_all(&mut self, files: &[(String, FileStat)]) -> Result<Vec<Hashes>> {
         let list =
             files.iter().map(|(path, found)| ToHash { path: path.clone(), size: found.size });
-        let (source, (stage, done, total)) = (&mut *self.source, &mut self.progress);
-        let mut advance = |bytes| {
-            *done = u64::min(*done + bytes, *total);
-            source.report(*stage, *done, *total)
-        };
+        let mut advance = |bytes| self.progress.advance(self.source, bytes);
         let quick = self.disk.hash_files(&Vec::from_iter(list), &mut advance)?;
         let each = |((path, found), hashes): (&(String, FileStat), Option<Vec<PieceHash>>)| {
             let Some(hashes) = hashes.map(Hashes::from) else {
@@ -183,6 +213,21 @@ impl<'a> Site<'a> {
             Ok(hashes)
         };
         files.iter().zip(quick).map(each).collect()
+    }
+
+    /// Reads many files, so that [`Self::hashes`] need not. They must be synced before they count as proven.
+    pub fn read_ahead(&mut self, files: &[(String, FileStat)]) -> Result<()> {
+        files.chunks(AT_ONCE).try_for_each(|files| self.fresh_hashes_of_all(files).map(drop))
+    }
+
+    /// Gives an unpacker some bytes on this thread.
+    pub fn feed(&mut self, unpacker: &Unpacker, offset: u64, bytes: &[u8]) -> Result<()> {
+        let mut left = unpacker.room_needed();
+        self.enter(Stage::Applying, left);
+        unpacker.take(&mut self.disk, offset, bytes, &mut || {
+            let now = unpacker.room_needed();
+            self.progress.advance(self.source, std::mem::replace(&mut left, now) - now)
+        })
     }
 
     pub fn hash_at(&mut self, file: &mut Option<Proven>, at: u64, len: usize) -> Result<PieceHash> {
@@ -204,8 +249,8 @@ impl<'a> Site<'a> {
     pub fn rearrange(&mut self, path: &str, change: Change) -> Result<()> {
         let to = if let Change::MoveTo(to) = change { to } else { path };
         let before = self.disk.stat(path)?;
-        let (source, (stage, done, total), mut end) = (&mut *self.source, self.progress, None);
-        let mut go_on = || source.report(stage, done, total).map_err(|it| end = Some(it)).is_ok();
+        let mut end = None;
+        let mut go_on = || self.progress.skip(self.source, 0).map_err(|it| end = Some(it)).is_ok();
         let outcome = match change {
             Change::MoveTo(to) => self.disk.move_to(path, to, &mut go_on),
             _ => self.disk.change(path, change),
@@ -228,5 +273,20 @@ impl<'a> Site<'a> {
 
     fn key(&self, path: &str) -> PieceHash {
         hash_piece(self.disk.spelling.of(path).as_bytes())
+    }
+}
+
+impl Progress {
+    fn advance(&mut self, source: &mut dyn Source, bytes: u64) -> Result<()> {
+        source.count(
+            if self.stage == Stage::Applying { Labour::Staging } else { Labour::Other },
+            bytes,
+        );
+        self.skip(source, bytes)
+    }
+
+    fn skip(&mut self, source: &mut dyn Source, bytes: u64) -> Result<()> {
+        self.done = self.total.min(self.done + bytes);
+        source.report(self.stage, self.done, self.total)
     }
 }

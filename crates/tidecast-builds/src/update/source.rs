@@ -34,6 +34,10 @@ pub trait Source {
     fn has_title(&mut self, part: &Part) -> Result<bool>;
     /// Says how many bytes of a stage are done. It fails if the update should end.
     fn report(&mut self, stage: Stage, done: u64, total: u64) -> Result<()>;
+    /// Says how many bytes of a kind of work are left, as far as is known by now. A download counts until it starts.
+    fn expect(&mut self, _: Labour, _bytes: u64) {}
+    /// Says that so many bytes of the disk's work have been done.
+    fn count(&mut self, _: Labour, _bytes: u64) {}
     /// Says that a file which differed from the build's is being replaced.
     fn tell(&mut self, replaced: Replaced);
 }
@@ -50,6 +54,17 @@ pub enum Stage {
     Applying,
     /// Putting files in their places, and reading them back.
     Finishing,
+}
+
+/// A kind of work that takes time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Labour {
+    /// Getting titles.
+    Download,
+    /// Making new pieces, which can go on during a download.
+    Staging,
+    /// All else on the disk.
+    Other,
 }
 
 /// Plain bytes of `part`, from the fleet.

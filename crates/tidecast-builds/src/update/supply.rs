@@ -7,7 +7,7 @@ use std::sync::Arc;
 use super::needs::{Needs, pieces_of, wrong_bytes};
 use super::room::check_download_fits;
 use super::site::Site;
-use super::source::{Stage, fetch_one};
+use super::source::{Labour, Stage, fetch_one};
 use super::work::Work;
 use crate::compression::compress;
 use crate::disk::{Change, Disk, remove_all};
@@ -139,6 +139,7 @@ impl Title {
                 bytes <= FETCH_BYTES
             });
             let batch = frames.split_off(..fitting.count()).expect("it has as many");
+            site.source.expect(Labour::Download, frames.iter().map(|it| it.end - it.start).sum());
             for (frame, bytes) in batch.iter().zip(site.source.fetch(&self.part, batch)?) {
                 site.disk.change(&self.work.frame(frame.start), Change::Write(0, &bytes))?;
                 self.single.insert(frame.start);

@@ -2,16 +2,16 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
-use super::claim::{Whose, claim, expected_hashes};
+use super::claim::{KEPT_WHOLE_UP_TO, Whose, claim, expected_hashes};
 use super::journal::Journal;
 use super::quick::{Glance, Sight};
 use super::room::bytes_of;
-use super::site::{Hashes, Site, UNREADABLE};
-use super::source::Stage;
+use super::site::{ENTRY_BYTES, Hashes, Site, UNREADABLE};
+use super::source::{Labour, Stage};
 use super::work::{TAKEN, slot};
 use crate::disk::{Change, Disk, FileStat, Stat, Walk};
 use crate::error::{Error, Result};
-use crate::manifest::{Entry, Kind, Manifest, OWNER_MAY_ENTER, PIECE, PieceHash, join};
+use crate::manifest::{Entry, Kind, Manifest, OWNER_MAY_ENTER, PIECE, PieceHash, join, parent};
 
 /// Its paths are [places](super::spelling::Spelling::of).
 #[derive(Default, PartialEq)]
@@ -60,10 +60,14 @@ impl Leaver {
 impl Survey {
     /// Fails if something of the player's is in the way, and can't be set aside.
     pub fn take(site: &mut Site, journal: &Journal, stage: Stage) -> Result<Self> {
-        site.enter(stage, if site.stamps.is_some() { 0 } else { journal.target.size() });
+        site.enter(stage, 0);
         let glance = &*site.glance(journal)?;
         journal.builds().try_for_each(|build| let_owner_enter(&mut site.disk, glance, build))?;
         site.disk.learn(glance, journal.builds())?;
+        if !std::mem::replace(&mut site.has_surveyed, true) {
+            read_ahead(site, (&journal.target, glance), stage)?;
+        }
+        site.enter(stage, if site.stamps.is_some() { 0 } else { journal.target.size() });
         let mut survey = Self::default();
         survey.find_moved(site, journal)?;
         let folders_in_the_way = survey.compare(site, journal, glance)?;
@@ -71,6 +75,7 @@ impl Survey {
             survey.find_dropped(site, journal, glance, build)?;
         }
         folders_in_the_way.into_iter().try_for_each(|folder| survey.empty(site, folder))?;
+        site.source.expect(Labour::Other, survey.labour(site, journal));
         Ok(survey)
     }
 
@@ -117,6 +122,22 @@ impl Survey {
         let place = places.find(|it| self.leaving.get(*it) != later.leaving.get(*it)).cloned();
         let entry = || target.entries().find(differs).map_or(".", |entry| entry.path).into();
         (self != later).then(|| place.unwrap_or_else(entry))
+    }
+
+    /// About how many bytes the disk must read and copy, besides making the new pieces.
+    fn labour(&self, site: &Site, journal: &Journal) -> u64 {
+        let size_at = |place| {
+            site.disk.spelling.entry_at(&journal.base, place).map_or(0, |it| it.kind.size())
+        };
+        let mut labour: u64 = self.leaving.keys().map(|place| ENTRY_BYTES + size_at(place)).sum();
+        for entry in self.wrong(&journal.target) {
+            let (size, kept) = (entry.kind.size(), bytes_of(entry, |piece| self.is_kept[piece]));
+            labour += ENTRY_BYTES + size + kept.min(size - kept);
+            let stays_unread =
+                site.stamps.is_some() && size > KEPT_WHOLE_UP_TO && self.is_worth_mending(entry);
+            labour = labour.saturating_sub(if stays_unread { 2 * kept } else { 0 });
+        }
+        labour
     }
 
     /// Finds what an earlier run has taken or set aside.
@@ -260,6 +281,31 @@ impl Survey {
     }
 }
 
+/// Reads in one go the target's files of which neither a stamp nor this run knows the bytes.
+fn read_ahead(site: &mut Site, (target, glance): (&Manifest, &Glance), stage: Stage) -> Result<()> {
+    let (mut walk, mut unknown) = (Walk::default(), Vec::new());
+    for entry in glance.entries(target).filter(|it| !matches!(glance.sight(*it), Sight::Settled(_)))
+    {
+        site.advance(0)?;
+        let Some(Stat::File(found)) = walk.stat(&mut site.disk, entry)? else { continue };
+        let is_left = glance.sight(entry) == Sight::Unneeded && found.size != entry.kind.size();
+        if !is_left
+            && site.recall(entry.path, found).is_none()
+            && !site.has_read_any(entry.path, found)
+        {
+            site.disk.adopt(entry.path);
+            site.disk.adopt(parent(entry.path));
+            unknown.push((entry.path.to_owned(), found));
+        }
+    }
+    if unknown.is_empty() {
+        return Ok(());
+    }
+    site.enter(stage, unknown.iter().map(|(_, found)| found.size).sum());
+    site.disk.sync()?;
+    site.read_ahead(&unknown)
+}
+
 fn has_bytes(
     site: &mut Site,
     journal: &Journal,
@@ -267,7 +313,7 @@ fn has_bytes(
     wanted: &[PieceHash],
 ) -> Result<bool> {
     match site.differs(place, found, wanted) {
-        Some(differs) => site.advance(found.size).map(|()| !differs),
+        Some(differs) => site.skip(found.size).map(|()| !differs),
         None => Ok(*expected_hashes(site, journal, place, found)? == *wanted),
     }
 }

@@ -19,7 +19,7 @@ use super::plan::{Batch, Staged, batches, find_staged, forecast};
 use super::room::{batch, bytes_of};
 use super::route::Route;
 use super::site::Site;
-use super::source::{Stage, read};
+use super::source::{Labour, Stage, read};
 use super::supply::Title;
 use super::survey::{Standing, Survey};
 use super::unpack::{OldBuild, Stager, Unpacker};
@@ -141,6 +141,7 @@ impl<'a, 's> Transaction<'a, 's> {
     }
 
     fn round(&mut self) -> Result<()> {
+        self.site.source.expect(Labour::Download, 0);
         unread::catch_up(self.site, self.journal)?;
         let target = self.journal.target.clone();
         let mut survey = Survey::take(self.site, self.journal, Stage::Checking)?;
@@ -215,7 +216,7 @@ impl<'a, 's> Transaction<'a, 's> {
     }
 
     fn feed(&mut self, survey: &Survey, unpacker: &Arc<Unpacker>, arrived: &[u8]) -> Result<()> {
-        unpacker.take(&mut self.site.disk, unpacker.part().frames_at, arrived)?;
+        self.site.feed(unpacker, unpacker.part().frames_at, arrived)?;
         if unpacker.lacking().is_empty() {
             return Ok(());
         }
@@ -318,7 +319,8 @@ impl<'a, 's> Transaction<'a, 's> {
                     frames(batches).skip(count).try_for_each(|it| self.check(it.0, &it.2))?;
                     self.begin(survey)?;
                     self.site.enter(Stage::Applying, total);
-                    self.site.advance(total - left)?;
+                    self.site.source.expect(Labour::Staging, left);
+                    self.site.skip(total - left)?;
                 }
                 self.site.disk.sync()?;
                 self.mark_passed(batch.leg)?;

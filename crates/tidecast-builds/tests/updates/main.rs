@@ -15,6 +15,7 @@ mod older_folders;
 mod other_disks;
 mod ownership;
 mod patches;
+mod plans;
 mod player;
 mod preloads;
 mod products;

@@ -9,9 +9,9 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use tidecast_builds::internals::{
     Advance, Change, Disk, PieceHash, Proven, Request, Room, Source, Stat, ToHash, Traces,
-    Unpacker, User, preload, update,
+    Unpacker, User, inquire, preload, update,
 };
-use tidecast_builds::{Error, Index, Part, Replaced, Stage};
+use tidecast_builds::{Error, Index, Part, Plan, Replaced, Stage};
 use tidecast_console::{Name, Refusal};
 use tidecast_wire::product::Lineage;
 
@@ -82,6 +82,16 @@ impl<D: Disk> Player<D> {
         let outcome = self.run(studio, meddler, |disk, line| update(disk, line, index, request))?;
         (self.costs.is_verified, self.costs.left) = (outcome.is_verified, outcome.left);
         Ok(outcome.patches)
+    }
+
+    /// It must change nothing, and download no title.
+    pub fn try_plan(&mut self, studio: &Studio, number: usize) -> Result<Plan, Error> {
+        let (index, request, before) = (&studio.indexes[number], self.request.clone(), self.tree());
+        self.costs = Costs::default();
+        let plan = self.run(studio, &mut |_| {}, |disk, line| inquire(disk, line, index, request));
+        assert_eq!((self.costs.operations, self.costs.downloaded(), self.costs.fetched), (0, 0, 0));
+        assert_eq!(self.tree(), before);
+        plan
     }
 
     pub fn preload(&mut self, studio: &Studio, number: usize) {
@@ -321,7 +331,7 @@ impl<D: Disk> Line<'_, '_, D> {
                 player.costs.lost_after_saving +=
                     u64::from(player.saved.contains(&(name.clone(), span.start)));
                 drop(player);
-                unpacker.take(&mut self.player, span.start, &cut(title, span))?;
+                unpacker.take(&mut self.player, span.start, &cut(title, span), &mut || Ok(()))?;
             }
             unpacker.save(&mut self.player)?;
             self.player

@@ -38,7 +38,7 @@ pub unsafe extern "C" fn tidecast_download_progress(
     })
 }
 
-/// Stops taking anything from the line. Blocks that were already asked for still arrive.
+/// Stops taking anything from the line, and a folder's work on the disk. Blocks that were already asked for still arrive.
 #[unsafe(no_mangle)]
 pub extern "C" fn tidecast_download_pause(download: Option<&Download>) -> Status {
     guard(|| steer(download, Control::pause, InstallControl::pause))

@@ -171,6 +171,8 @@ pub(super) fn progress(control: &InstallControl) -> Progress {
         stage_done_bytes: now.done_bytes,
         stage_total_bytes: now.total_bytes,
         stage,
+        fraction: now.fraction,
+        seconds_left: now.time_left.map_or(-1.0, |left| left.as_secs_f64()),
         ..now.download.into()
     }
 }

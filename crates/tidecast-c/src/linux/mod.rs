@@ -8,6 +8,7 @@ mod file;
 mod folder;
 mod memory;
 mod paused;
+mod plan;
 pub(crate) mod reserve;
 mod storage;
 mod threads;

@@ -5,7 +5,9 @@ use std::path::Path;
 use std::sync::mpsc::Sender;
 
 use anyhow::{Context, Result, anyhow, bail};
-use tidecast_builds::{self as builds, InPlaceSink, Install, InstallControl, Replaced, Stage};
+use tidecast_builds::{
+    self as builds, InPlaceSink, Install, InstallControl, InstallProgress, Plan, Replaced,
+};
 use tidecast_console::{
     Control, Download, Error, Event, FileSink, ObjectId, Options, Progress, SinkError, Summary,
     open_old_version,
@@ -23,6 +25,7 @@ pub enum Way {
     OneSector(u64),
     Folder,
     Preload,
+    Plan,
 }
 
 pub enum Job {
@@ -40,8 +43,7 @@ pub struct View {
     pub progress: Progress,
     pub is_on_disk: bool,
     pub is_decoding: bool,
-    /// What an install does between downloads, after the bytes of it that are done and all its bytes.
-    pub task: Option<(u64, u64, &'static str)>,
+    pub install: Option<InstallProgress>,
 }
 
 /// What a job tells the thread that watches it.
@@ -55,6 +57,7 @@ pub enum News {
 
 pub enum Outcome {
     Got(Got),
+    Planned(Plan),
     /// Nothing was changed, and this way should work.
     Instead(Way),
 }
@@ -70,7 +73,7 @@ pub struct Got {
 impl Job {
     pub fn new(way: Way, options: Options, get: &Get) -> Result<Self> {
         let sockets = &tidecast_fabric::FabricSockets;
-        if matches!(way, Way::Folder | Way::Preload) {
+        if matches!(way, Way::Folder | Way::Preload | Way::Plan) {
             let mut install = Install::new(options).with_sockets(sockets);
             if get.wait {
                 install = install.outwaiting_expiry();
@@ -128,6 +131,9 @@ impl Job {
                         Err(error @ builds::Error::NotABuild) => Err(error.into()),
                         outcome => installed(outcome),
                     },
+                    Way::Plan => {
+                        install.plan(output, events).map(Outcome::Planned).map_err(with_advice)
+                    }
                     _ => installed(install.run(output, events)),
                 }
             }
@@ -215,18 +221,16 @@ impl Handle {
                 progress: control.progress(),
                 is_on_disk: control.is_waiting_for_sink(),
                 is_decoding: control.is_decoding(),
-                task: None,
+                install: None,
             },
             Self::Install(control) => {
                 let (progress, is_on_disk) = (control.progress(), control.is_busy());
-                let task = match progress.stage {
-                    Stage::Downloading => is_on_disk.then_some("storing the download"),
-                    Stage::Checking => Some("checking the folder"),
-                    Stage::Applying => Some("making the new files"),
-                    Stage::Finishing => Some("finishing"),
-                };
-                let task = task.map(|task| (progress.done_bytes, progress.total_bytes, task));
-                View { progress: progress.download, is_on_disk, is_decoding: false, task }
+                View {
+                    progress: progress.download,
+                    is_on_disk,
+                    is_decoding: false,
+                    install: Some(progress),
+                }
             }
         }
     }
@@ -251,20 +255,24 @@ fn installed(outcome: Result<builds::Installed, builds::Error>) -> Result<Outcom
             Ok(Outcome::Got(Got { hash: ObjectId(build.0), size, progress: download, is_verified }))
         }
         Err(builds::Error::NotABuild) => Ok(Outcome::Instead(Way::File)),
-        Err(other @ builds::Error::AnotherGame(_)) => {
-            Err(anyhow!("{other}. Choose another folder, or add --replace"))
+        Err(error) => Err(with_advice(error)),
+    }
+}
+
+fn with_advice(error: builds::Error) -> anyhow::Error {
+    match &error {
+        builds::Error::AnotherGame(_) => {
+            anyhow!("{error}. Choose another folder, or add --replace")
         }
-        Err(ref unknown @ builds::Error::UnknownGame { ref product, .. }) => Err(match product {
-            Some(product) => anyhow!(
-                "{unknown}. If it is the same game, add --product {product}. If not, choose another folder, or add --replace"
-            ),
-            None => anyhow!(
-                "{unknown}. If it is the same game, have its studio run `tidecast set-product` for both, or add --replace. \
-                 If not, choose another folder"
-            ),
-        }),
-        Err(full @ builds::Error::DiskFull { .. }) => Err(make_room(full)),
-        Err(error) => Err(error.into()),
+        builds::Error::UnknownGame { product: Some(product), .. } => anyhow!(
+            "{error}. If it is the same game, add --product {product}. If not, choose another folder, or add --replace"
+        ),
+        builds::Error::UnknownGame { product: None, .. } => anyhow!(
+            "{error}. If it is the same game, have its studio run `tidecast set-product` for both, or add --replace. \
+             If not, choose another folder"
+        ),
+        builds::Error::DiskFull { .. } => make_room(error),
+        _ => error.into(),
     }
 }
 

@@ -1,6 +1,7 @@
 //! `tidecast get`: the console library under a progress bar.
 
 mod job;
+mod plan;
 mod unless_build;
 
 use std::os::unix::ffi::OsStrExt;
@@ -12,6 +13,7 @@ use std::{mem, thread};
 use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use indicatif::{BinaryBytes, DecimalBytes, HumanDuration};
+use tidecast_builds::Stage;
 use tidecast_console::{Event, Name, Options, Progress, Refusal, Wait, no_thread};
 use tidecast_edge::admin::Client;
 use tidecast_net::Network;
@@ -61,6 +63,9 @@ pub struct Get {
     /// update always does
     #[arg(long, conflicts_with_all = ["in_place", "reuse", "preload"])]
     full_check: bool,
+    /// Only say what installing or updating the folder would take, and change nothing
+    #[arg(long, conflicts_with_all = ["in_place", "reuse", "preload"])]
+    dry_run: bool,
     /// Get it as its publisher, even before its release. A studio's or a named admin's folder always does
     #[arg(long, conflicts_with_all = ["token_file", "console"])]
     early: bool,
@@ -121,6 +126,7 @@ impl Get {
         let is_folder = self.output.is_dir() || self.output.as_os_str().as_bytes().ends_with(b"/");
         let mut way = match (is_folder, self.in_place) {
             _ if self.preload => Way::Preload,
+            _ if self.dry_run => Way::Plan,
             _ if self.product.is_some() => Way::Folder,
             (true, _) => Way::Folder,
             (false, true) => Way::InPlace,
@@ -129,6 +135,7 @@ impl Get {
         let (got, took) = loop {
             match self.try_by(way, &interrupt, &mut tokens)? {
                 (Outcome::Got(got), took) => break (got, took),
+                (Outcome::Planned(plan), _) => return Ok(say!("{}", plan::describe(&plan))?),
                 (Outcome::Instead(_), _) if self.product.is_some() => {
                     bail!("{:?} is a single file, which has no product", self.name.as_str())
                 }
@@ -283,7 +290,7 @@ impl Get {
                 Err(RecvTimeoutError::Disconnected) => bail!("the download stopped unexpectedly"),
             }
             ensure!(!interrupt.happened(), "interrupted. The same command resumes");
-            let View { progress, is_on_disk, is_decoding, task } = control.view();
+            let View { progress, is_on_disk, is_decoding, install } = control.view();
             let Progress { received_bytes, proven_bytes, total_bytes, .. } = progress;
             let on_disk = started.is_none() || is_on_disk;
             // On a small share of a link, one block can take longer than the time limit.
@@ -316,8 +323,17 @@ impl Get {
             if !self.wait && advanced.elapsed() >= patience {
                 bail!("{state}. Gave up after {:.0?}; --wait keeps trying", advanced.elapsed());
             }
-            match task {
-                Some((done, total, task)) => meter.show(done, total, task.into()),
+            match install {
+                Some(install) => {
+                    let task = task_of(install.stage, is_on_disk).map_or(state, String::from);
+                    let left =
+                        install.time_left.map(|left| format!("{} left, ", HumanDuration(left)));
+                    meter.show_share(
+                        install.fraction,
+                        install.build_bytes,
+                        left.unwrap_or_default() + &task,
+                    );
+                }
                 None => meter.show(received_bytes, total_bytes, state),
             }
         }
@@ -364,6 +380,16 @@ impl Tokens {
             }
             _ => None,
         }
+    }
+}
+
+/// What an install is doing, unless it waits for the network.
+fn task_of(stage: Stage, is_on_disk: bool) -> Option<&'static str> {
+    match stage {
+        Stage::Downloading => is_on_disk.then_some("storing the download"),
+        Stage::Checking => Some("checking the folder"),
+        Stage::Applying => Some("making the new files"),
+        Stage::Finishing => Some("finishing"),
     }
 }
 

@@ -58,6 +58,75 @@ fn a_quick_update_is_not_called_verified_and_names_what_it_left() {
 }
 
 #[test]
+fn a_dry_run_says_what_there_is_to_do_and_does_none_of_it() {
+    let (work, _up) = Workdir::with_fleet();
+    publish_a_hotfix(&work);
+    let ask = |name: &str| work.run(&format!("get --fleet fleet {name} -o game --dry-run"));
+    assert!(ask("fix-1").contains("To install it would download about 3.00 MB"));
+    assert!(!work.path("game").exists());
+    work.run("get --fleet fleet fix-1 -o game");
+    let listing = || work.tool("find", &["game", "-printf", "%p %s %T@ %C@\n"]);
+    let before = listing();
+    assert!(ask("fix-1").contains("up to date"));
+    assert!(ask("fix-2").contains("with 1 patch would download about"));
+    assert_eq!(listing(), before);
+}
+
+#[test]
+fn an_installs_one_figure_never_falls_and_it_tells_the_time_left() {
+    let (work, _up) = Workdir::with_fleet();
+    publish_a_hotfix(&work);
+    let install = install_of(options_of(&work, "fix-1"));
+    let (control, mut seen) = (install.control(), Vec::new());
+    control.set_cap(Some(6_000_000));
+    thread::scope(|scope| {
+        let run = scope.spawn(|| install.run(work.path("game"), &mut |_| {}).unwrap());
+        while !run.is_finished() {
+            seen.push(control.progress());
+            thread::sleep(Duration::from_millis(5));
+        }
+    });
+    seen.push(control.progress());
+    assert!(seen.is_sorted_by_key(|it| it.fraction) && seen.last().unwrap().fraction == 1.0);
+    let midway = seen.iter().filter(|it| (0.1..0.9).contains(&it.fraction));
+    assert!(midway.filter_map(|it| it.time_left).any(|left| !left.is_zero()));
+}
+
+#[test]
+fn a_pause_stops_the_work_on_the_disk_until_a_resume_or_a_cancel() {
+    let (work, _up) = Workdir::with_fleet();
+    publish_a_hotfix(&work);
+    work.run("get --fleet fleet fix-1 -o game");
+    for is_resumed in [false, true] {
+        fs::write(work.path("game/settings"), "loud!").unwrap();
+        let install = install_of(options_of(&work, "fix-1"));
+        let (control, mut has_paused) = (install.control(), false);
+        // It has its index, and needs nothing more to check the folder.
+        let events = &mut |event| {
+            let has_index = matches!(event, Event::Progress(it) if it.total_bytes > 0 && it.proven_bytes == it.total_bytes);
+            if has_index && !std::mem::replace(&mut has_paused, true) {
+                control.pause();
+            }
+        };
+        let outcome = thread::scope(|scope| {
+            let run = scope.spawn(|| install.run(work.path("game"), events));
+            wait_for("the index", || control.progress().build_bytes > 0);
+            thread::sleep(Duration::from_secs(2));
+            let now = control.progress();
+            if is_resumed {
+                control.resume()
+            } else {
+                control.cancel()
+            }
+            (now.download.total_bytes, now.fraction, run.join().unwrap().is_ok())
+        });
+        // The repair has not even asked for the full title.
+        assert!(outcome.0 < 10_000 && outcome.1 == 0.0 && outcome.2 == is_resumed, "{outcome:?}");
+        assert_eq!(work.path("game/settings.yours-1").exists(), is_resumed);
+    }
+}
+
+#[test]
 fn a_mod_in_a_long_pack_is_kept_and_put_back() {
     let (work, _up) = Workdir::with_fleet();
     publish_small(&work, "kestrel-1", "");

@@ -125,18 +125,31 @@ impl Unpacker {
     /// Takes proven bytes of the title, and unpacks the frames that they complete. It ignores those that it does not
     /// need. After a failure it can be given the same again.
     ///
-    /// Each thread has a `disk` of its own, and all are the same folder.
-    pub fn take(&self, disk: &mut dyn Disk, offset: u64, bytes: &[u8]) -> Result<()> {
-        match self.try_take(disk, offset, bytes) {
+    /// Each thread has a `disk` of its own, and all are the same folder. A few bytes of a patch can give many frames, so
+    /// it asks `go_on` before each, which may wait or fail.
+    pub fn take(
+        &self,
+        disk: &mut dyn Disk,
+        offset: u64,
+        bytes: &[u8],
+        go_on: &mut dyn FnMut() -> Result<()>,
+    ) -> Result<()> {
+        match self.try_take(disk, offset, bytes, go_on) {
             // A save frees the fragments that are on the disk twice.
             Err(error) if error.is_disk_full() => {
-                self.save(disk).and_then(|()| self.try_take(disk, offset, bytes))
+                self.save(disk).and_then(|()| self.try_take(disk, offset, bytes, go_on))
             }
             outcome => outcome,
         }
     }
 
-    fn try_take(&self, disk: &mut dyn Disk, offset: u64, bytes: &[u8]) -> Result<()> {
+    fn try_take(
+        &self,
+        disk: &mut dyn Disk,
+        offset: u64,
+        bytes: &[u8],
+        go_on: &mut dyn FnMut() -> Result<()>,
+    ) -> Result<()> {
         let _turn = self.turn.read().unwrap_or_else(PoisonError::into_inner);
         let (disk, mut lent) = (&mut Guard::new(disk), self.borrow_buffers());
         let (places, end) = (self.stager.places(), offset + bytes.len() as u64);
@@ -144,6 +157,7 @@ impl Unpacker {
         for (frame, place) in
             places.iter().enumerate().skip(first).take_while(|it| it.1.start < end)
         {
+            go_on()?;
             let common = place.start.max(offset)..place.end.min(end);
             let own = &bytes[(common.start - offset) as usize..(common.end - offset) as usize];
             let at = (common.start - place.start) as usize;
