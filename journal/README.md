@@ -73,6 +73,8 @@ it is. Commit 400fe04 is version 0.1.0. The carousel is whole for the last time 
 | [C library](c-library.md) | What shape does it have, and why did it crash under Valgrind? |
 | [Console CPU](console-cpu.md) | Where does a console's CPU time go? |
 | [Kept pieces](kept-pieces.md) | How does a mod in a long pack survive, with no second copy of the pack? |
+| [Quick updates](quick-updates.md) | How does an update read only what it changes, when sizes and times can lie? |
+| [One figure, and a plan](one-figure-and-a-plan.md) | How does progress never fall while the work is still unknown, and what can a launcher ask first? |
 | [Own files](own-files.md) | Whose progress goes when its disk is full? |
 | [Live connections](live-connections.md) | On which connections must an edge answer, and what happens on the others? |
 
