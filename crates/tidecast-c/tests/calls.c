@@ -640,7 +640,7 @@ static void folders(void) {
     INVALID(tidecast_download_to_folder(it, NULL, NULL), "path");
     OK(tidecast_download_set_cap(it, SLOW));
     CHECK(pthread_create(&thread, NULL, install_until_cancelled, it) == 0);
-    AWAIT((tidecast_download_progress(it, &now), now.received_bytes > 1000000));
+    AWAIT((tidecast_download_progress(it, &now), now.multicast_bytes + now.unicast_bytes > 1000000));
     OK(tidecast_download_cancel(it));
     CHECK(pthread_join(thread, NULL) == 0 && last_of(it).received_bytes < 30000000);
 

@@ -12,6 +12,7 @@ mod journal;
 mod keeping;
 mod needs;
 mod obstacles;
+mod outlook;
 mod pieces;
 mod plan;
 mod put_back;
@@ -39,8 +40,8 @@ use std::slice;
 use std::sync::Arc;
 
 use identity::Identity;
-pub use inquiry::{Need, Plan};
 use journal::{Journal, Notes};
+pub use outlook::{Need, Plan};
 pub use pieces::Table as PiecesTable;
 pub use put_back::{Onto, put_back, put_back_on};
 use quick::{Sight, Stamps};
