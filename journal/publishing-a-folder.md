@@ -46,6 +46,18 @@ That needs equal frames. The old encoder filled each to 3 MiB, so one more small
 
 The new encoder also leaves room for its table, padded with a frame that Zstandard skips. The old one wrote the whole title twice. `Release::again` tries both, and `no_encoder_has_changed` pins each to a hash, of which the first came from the program of 0.6.
 
+## The result
+
+These are single runs of development builds, on three cores of a machine whose load was over 70. So the bytes are firm, and the times are only a sign. The loopback's bytes include both transfers, and the local fabric's hop.
+
+| | Before | After |
+|---|---|---|
+| A first build | 40 s, 1,811 MB | 32 s, 1,811 MB |
+| Its hotfix | 107 s, 5,545 MB | 30 s, 14 MB |
+| The full title | 1,795.0 MB | 1,795.8 MB |
+
+The changes were not timed one by one. Besides those above, the search for keys now inflates with `zlib-rs`, and a title is hashed on all cores. An earlier run on a busier machine took 48 s for a first build and 97 s for the real update, which shows no gain for that: half of its pieces have moved, and its two patches are most of the rest.
+
 ## What is left
 
 - Pieces are cut by offset. So after an insertion in a pack, the rest of that pack is downloaded and uploaded again. Preloads are always uploaded whole.
