@@ -8,8 +8,11 @@ use tidecast_fleet::{Edit, HELD};
 use tidecast_wire::catalogue::{Branch, Catalogue, Move, Plan, Title};
 use tidecast_wire::ids::{ConsoleId, Name, ObjectId};
 use tidecast_wire::layout::Layout;
+use tidecast_wire::relay::RelayKey;
 use tidecast_wire::secret::Secret;
 use tidecast_wire::token::{PublicKey, TokenKey, TokenKeys};
+
+use crate::map_file::FULL_RATE;
 
 /// The two release times that commands choose between. Both are still to come.
 const EARLY: u64 = 1000;
@@ -25,7 +28,8 @@ pub static ALL: LazyLock<Vec<Access>> = LazyLock::new(|| {
         Access::EarlyMove(name("build")),
     ];
     let keys = (0..TOKEN_KEYS).map(Access::TokenKey);
-    consoles.chain(titles).chain(keys).chain([1, 2].map(Access::Certificate)).collect()
+    let map = [Access::Relay(0), Access::Relay(1), Access::FullRate];
+    consoles.chain(titles).chain(keys).chain([1, 2].map(Access::Certificate)).chain(map).collect()
 });
 
 const TOKEN_KEYS: u8 = 3;
@@ -53,10 +57,15 @@ pub enum Access {
     TokenKey(u8),
     /// The certificate with this serial number is not revoked. Nothing undoes that.
     Certificate(u8),
+    /// The map has the relay with this number.
+    Relay(u8),
+    /// Its root has not been slowed.
+    FullRate,
 }
 
 impl Access {
-    pub(crate) fn is_open(&self, catalogue: &Catalogue) -> bool {
+    /// Whether an edge with this catalogue allows it.
+    pub fn is_open(&self, catalogue: &Catalogue) -> bool {
         match self {
             Self::Console(console) => !catalogue.revoked.contains(console),
             Self::Listing(title) => catalogue.titles.get(title).is_some_and(|it| !it.withdrawn),
@@ -68,6 +77,11 @@ impl Access {
                 .as_ref()
                 .is_some_and(|it| it.contains_key(&token_key(*nth).id())),
             Self::Certificate(serial) => !catalogue.revoked_serials.contains(&[*serial][..]),
+            Self::Relay(nth) => {
+                catalogue.network.iter().any(|map| map.relay(RelayKey([*nth; 32])).is_some())
+            }
+            Self::FullRate => (catalogue.network.iter())
+                .any(|map| map.description().links.iter().any(|it| it.rate_bps == FULL_RATE)),
         }
     }
 
@@ -75,7 +89,12 @@ impl Access {
         !matches!(self, Self::Certificate(_))
     }
 
-    /// The edit that opens it. It panics for a certificate.
+    /// Whether its edits come from a [`MapFile`](crate::MapFile).
+    pub(crate) fn is_in_map(&self) -> bool {
+        matches!(self, Self::Relay(_) | Self::FullRate)
+    }
+
+    /// The edit that opens it. It panics for a certificate, and for what is in the map.
     pub fn grant(&self) -> Edit {
         match self.clone() {
             Self::Console(console) => Edit::Unrevoke(vec![console]),
@@ -84,6 +103,7 @@ impl Access {
             Self::EarlyMove(build) => set_branch(Some(Move { build, at: EARLY })),
             Self::TokenKey(nth) => Edit::AddTokenKeys(vec![token_key(nth)]),
             Self::Certificate(_) => panic!("a certificate is revoked for good"),
+            Self::Relay(_) | Self::FullRate => panic!("a map is set as a whole"),
         }
     }
 
@@ -100,6 +120,7 @@ impl Access {
             Self::Certificate(serial) => {
                 Edit::RevokeCertificates(REVOCATIONS[usize::from(serial) - 1].into())
             }
+            Self::Relay(_) | Self::FullRate => panic!("a map is set as a whole"),
         }
     }
 }

@@ -44,6 +44,12 @@ pub enum Breach {
     /// The confirmed history is not what the studio's commands give, one after another.
     #[error("the studio's commands have no order: {0}")]
     NoOrder(String),
+    /// A checkpoint has an entry that was never confirmed, or is not what its entries add up to.
+    #[error("machine {0} would start from a false checkpoint")]
+    FalseCheckpoint(usize),
+    /// A confirmed state has mixed studios or products up.
+    #[error("in slot {0}, {1}")]
+    MixedUp(u64, String),
     /// The history's format rose before one of its edges had been upgraded.
     #[error("the format has risen, and edge {0} has never been able to read it")]
     EarlyFormat(EdgeId),
@@ -131,6 +137,10 @@ impl Checks {
         chain.contains(self.last_confirmed())
     }
 
+    pub fn is_confirmed(&self, entry: Place) -> bool {
+        self.history.get(entry.slot as usize - 1) == Some(&entry)
+    }
+
     pub fn last_confirmed(&self) -> Place {
         self.history.last().copied().unwrap_or_default()
     }
@@ -148,8 +158,9 @@ impl Checks {
         index: usize,
         cluster: &Cluster,
     ) {
-        let returns_in =
-            (standing == Standing::Confirmed).then_some(position.clones_stop_in.min(CLONE_GRACE));
+        // A lower rate shuts nobody out, so its command does not wait for clones to stop.
+        let wait = if access == Access::FullRate { CLONE_GRACE } else { position.clones_stop_in };
+        let returns_in = (standing == Standing::Confirmed).then_some(wait.min(CLONE_GRACE));
         let promise = Promise::new(index, returns_in, cluster);
         self.bans.insert(access, Ban { promise, entry });
         self.locking_out.push((position, promise));

@@ -42,6 +42,8 @@ pub enum Fault {
     SlowDisks,
     FailingDisks,
     ArchiveDown,
+    /// One machine crashes, and the archive is down for all.
+    ArchivesSiteDown,
     ReadOnlyArchive,
     /// Late puts and lost replies.
     FlakyArchive,
@@ -170,6 +172,10 @@ impl Episode {
                 cluster.network.cut(&victims, &others);
                 victims.iter().for_each(|it| cluster.machines[*it].reaches_archive = false);
             }
+            Fault::ArchivesSiteDown => {
+                cluster.set_archive_up(false);
+                cluster.stop(victims[0]);
+            }
             Fault::OneWayCut => cluster.network.cut_one_way(&victims, &others),
             Fault::Shatter => cluster.network.cut(&victims, &victims),
             Fault::BadNetwork => {
@@ -241,6 +247,10 @@ impl Episode {
                 Fault::SlowDisks => machine.disk_delay = Duration::from_millis(3),
                 Fault::FailingDisks => machine.disk_fails = false,
                 Fault::ArchiveDown => machine.reaches_archive = true,
+                Fault::ArchivesSiteDown => {
+                    cluster.set_archive_up(true);
+                    cluster.start(victim);
+                }
                 Fault::ReadOnlyArchive => machine.writes_archive = true,
                 Fault::FlakyArchive => cluster.mishaps = 0.0,
                 Fault::FarArchive => cluster.archive_latency = Duration::ZERO,
@@ -274,7 +284,8 @@ pub fn draw_victims(fault: Fault, cluster: &mut Cluster) -> Victims {
     all.sort_by_key(|index| Some(*index) != leader);
     let count = match (fault, cluster.rng.random_range(0..5)) {
         (Fault::PowerCut | Fault::Shatter | Fault::HiddenRollback, _) => all.len(),
-        (Fault::StoppedClocks | Fault::LargeMessagesLost, _) | (_, 0 | 1) => 1,
+        (Fault::StoppedClocks | Fault::LargeMessagesLost | Fault::ArchivesSiteDown, _)
+        | (_, 0 | 1) => 1,
         (_, 2) => all.len(),
         _ => cluster.rng.random_range(1..=all.len()),
     };

@@ -4,14 +4,17 @@
 //! fleet's promises throughout. The same seed and build always give the same run.
 
 mod access;
+mod checkpoints;
 mod checks;
 mod cluster;
 mod faults;
 mod limits;
 mod machine;
+mod map_file;
 mod mix;
 mod network;
 mod operator;
+mod rivals;
 mod store;
 mod studio;
 mod trial;
@@ -22,6 +25,7 @@ pub use checks::Breach;
 pub use cluster::{Cluster, edge};
 pub use faults::Fault;
 pub use machine::{Disk, Machine};
+pub use map_file::MapFile;
 pub use mix::{Kind, Mix};
 pub use network::Network;
 pub use store::{Contents, MemoryStore, Mishap};

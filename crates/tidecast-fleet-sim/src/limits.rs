@@ -48,6 +48,7 @@ impl Limits {
             let stops = matches!(
                 fault,
                 Fault::Crash
+                    | Fault::ArchivesSiteDown
                     | Fault::Upgrade
                     | Fault::Downgrade
                     | Fault::Pause

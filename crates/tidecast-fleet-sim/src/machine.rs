@@ -79,6 +79,8 @@ pub(crate) struct Process {
 pub struct Disk {
     /// The entries.
     pub history: Vec<u8>,
+    /// The last checkpoint.
+    pub checkpoint: Bytes,
     pub(crate) notes: Bytes,
     pub(crate) synced: Option<u64>,
 }

@@ -6,7 +6,7 @@ use rand::{Rng, SeedableRng};
 
 use crate::faults::Fault::{self, *};
 
-const SIZES: [usize; 12] = [1, 2, 3, 3, 3, 3, 3, 4, 5, 5, 5, 11];
+const SIZES: [usize; 14] = [1, 2, 3, 3, 3, 3, 3, 4, 4, 5, 5, 5, 6, 11];
 
 /// What a run draws from.
 #[derive(Clone, Debug)]
@@ -97,6 +97,7 @@ impl Kind {
             PowerCut,
             FailingDisks,
             ArchiveDown,
+            ArchivesSiteDown,
             ReadOnlyArchive,
             FarArchive,
             AddEdge,

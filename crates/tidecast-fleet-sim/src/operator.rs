@@ -12,6 +12,7 @@ use tidecast_wire::time::Time;
 use crate::access::{ALL, Access};
 use crate::checks::Checks;
 use crate::cluster::Cluster;
+use crate::map_file::MapFile;
 
 /// How long a command waits for one edge, and for how long it goes on asking.
 const PATIENCE: Duration = Duration::from_secs(8);
@@ -20,6 +21,7 @@ const LIFETIME: Duration = Duration::from_secs(25);
 #[derive(Default)]
 pub struct Operators {
     commands: Vec<Command>,
+    map: MapFile,
     /// When a command to lift each ban last read the history.
     lifted_at: BTreeMap<Access, Time>,
     /// When a disk was last harmed.
@@ -30,7 +32,8 @@ pub struct Operators {
 
 struct Command {
     access: Access,
-    edit: Edit,
+    /// A map is worked out with each stamp.
+    edit: Option<Edit>,
     is_ban: bool,
     began: Time,
     stamp: Option<Stamp>,
@@ -42,8 +45,9 @@ impl Operators {
     pub fn begin_command(&mut self, cluster: &mut Cluster) {
         let access = ALL.choose(&mut cluster.rng).expect("there are some").clone();
         let is_ban = cluster.rng.random_bool(0.6) || !access.can_be_granted();
+        let edit = || if is_ban { access.ban(&mut cluster.rng) } else { access.grant() };
         self.commands.push(Command {
-            edit: if is_ban { access.ban(&mut cluster.rng) } else { access.grant() },
+            edit: (!access.is_in_map()).then(edit),
             access,
             is_ban,
             began: cluster.now,
@@ -83,8 +87,12 @@ impl Operators {
                 self.lifted_at.insert(command.access.clone(), cluster.now);
                 checks.release_ban(&command.access);
             }
+            if command.stamp.is_none() && command.access.is_in_map() {
+                let map = self.map.with(&command.access, !command.is_ban);
+                command.edit = Some(cluster.node(index).chain().state().map_edit(map));
+            }
             let stamp = *command.stamp.get_or_insert_with(|| cluster.stamp(index));
-            let call = Call::Edit(stamp, command.edit.clone().into());
+            let call = Call::Edit(stamp, command.edit.clone().expect("it has a stamp").into());
             (cluster.begin(index, call), index, cluster.now)
         });
     }
@@ -103,9 +111,11 @@ impl Operators {
             true => checks.promise_entry(slot, index, cluster),
             false => cluster.keep_in_folder(index),
         }
+        // A map waits, since it may grant too. What it takes away does not.
+        let acts_at_once = matches!(command.edit, Some(Edit::ChangeNetwork(_)));
         // Only a command that read the history after this one began may undo it.
         if command.is_ban
-            && outcome.standing >= Standing::InForce
+            && (outcome.standing >= Standing::InForce || acts_at_once)
             && self.lifted_at.get(&command.access).is_none_or(|at| *at < command.began)
             && let Some(entry) =
                 cluster.machines[index].running().and_then(|it| it.chain().place(slot))

@@ -11,12 +11,15 @@ use tidecast_fleet::{Edge, Edit, Format, Genesis, Members, Standing};
 use tidecast_wire::time::Time;
 
 use crate::access::{first_titles, first_token_keys};
+use crate::checkpoints::Checkpoints;
 use crate::checks::{Breach, Checks};
 use crate::cluster::{Cluster, edge};
 use crate::faults::{Backup, Episode, Fault, draw_victims};
 use crate::limits::Limits;
+use crate::map_file::MapFile;
 use crate::mix::{Kind, Mix};
 use crate::operator::Operators;
+use crate::rivals::{self, Rivals};
 use crate::studio::Studio;
 use crate::studio::titles::first_names;
 use crate::upgrade::{self, Upgrade};
@@ -38,6 +41,12 @@ pub struct Tally {
     pub unconfirmed: u64,
     /// A studio's commands that were checked against the model.
     pub modelled: u64,
+    /// Disks that were read from their checkpoints on, and compared with a replay.
+    pub resumed: u64,
+    /// Runs that confirmed a studio.
+    pub studios: u64,
+    /// Runs that confirmed the gift of a product.
+    pub products: u64,
     /// Epochs that came into use.
     pub epochs: u64,
     /// Runs whose archive was harmed, and had to be seeded again at the end.
@@ -54,6 +63,9 @@ impl AddAssign for Tally {
         self.confirmed += other.confirmed;
         self.unconfirmed += other.unconfirmed;
         self.modelled += other.modelled;
+        self.resumed += other.resumed;
+        self.studios += other.studios;
+        self.products += other.products;
         self.epochs += other.epochs;
         self.seeded += other.seeded;
         self.raised += other.raised;
@@ -66,6 +78,8 @@ struct Trial {
     cluster: Cluster,
     operators: Operators,
     studio: Studio,
+    rivals: Rivals,
+    checkpoints: Checkpoints,
     checks: Checks,
     limits: Limits,
     upgrade: Option<Upgrade>,
@@ -94,7 +108,18 @@ pub fn run(seed: u64, mix: &Mix, broken: Option<Rule>) -> Result<Tally, Breach> 
     let outcomes = &mut trial.operators.outcomes;
     let confirmed = outcomes.remove(&Standing::Confirmed).unwrap_or(0);
     let (unconfirmed, epochs) = (outcomes.values().sum(), trial.checks.epochs_used());
-    Ok(Tally { confirmed, unconfirmed, epochs, modelled: trial.studio.checked, ..trial.tally })
+    let (modelled, resumed) = (trial.studio.checked, trial.checkpoints.used);
+    let [studios, products] = trial.rivals.has_seen.map(u64::from);
+    Ok(Tally {
+        confirmed,
+        unconfirmed,
+        epochs,
+        modelled,
+        resumed,
+        studios,
+        products,
+        ..trial.tally
+    })
 }
 
 fn is_in_newest_format(cluster: &Cluster) -> bool {
@@ -110,7 +135,8 @@ impl Trial {
         let genesis = Genesis {
             format: if is_old { upgrade::OLD } else { Format::NEWEST },
             members: Members::first((0..mix.edges).map(in_site)),
-            titles: first_titles(first_names()),
+            titles: first_titles(first_names().chain(rivals::first_names())),
+            network: Some(MapFile::default().map()),
             token_keys: Some(first_token_keys().into()),
             ..Genesis::default()
         };
@@ -124,6 +150,8 @@ impl Trial {
             cluster,
             operators: Operators::default(),
             studio: Studio::new(seed),
+            rivals: Rivals::new(seed),
+            checkpoints: Checkpoints::new(seed),
             checks: Checks::default(),
             limits: Limits::default(),
             tally: Tally::default(),
@@ -150,6 +178,7 @@ impl Trial {
                 self.operators.begin_command(cluster);
             }
             self.studio.maybe_begin_command(command_rate, cluster);
+            self.rivals.maybe_begin_command(command_rate / 3.0, cluster);
             if cluster.rng.random_bool(BACKUP_RATE) {
                 backups.push(Backup::of(cluster));
             }
@@ -171,7 +200,11 @@ impl Trial {
             {
                 continue;
             }
+            let first = victims.0[0];
             episodes.push(Episode::begin(fault, victims, cluster, &backups));
+            if fault.harms_disks() {
+                self.checkpoints.check(first, cluster, &self.checks)?;
+            }
             self.tally.faults += 1;
             self.has_copies |= matches!(fault, Fault::CloneFleet | Fault::HiddenRollback);
             if fault.harms_disks() {
@@ -269,6 +302,8 @@ impl Trial {
         self.cluster.run_for(TICK);
         self.operators.step(&mut self.cluster, &mut self.checks);
         self.checks.look(&self.cluster)?;
+        self.checkpoints.step(&mut self.cluster, &self.checks)?;
+        self.rivals.look(&self.cluster)?;
         self.upgrade.iter_mut().try_for_each(|upgrade| upgrade.look(&self.cluster))?;
         self.studio.look(&self.cluster, &mut self.checks)
     }

@@ -20,6 +20,7 @@ fn the_first_seeds_break_no_promise() {
         "{all:?}"
     );
     assert!(all.raised > 5, "{all:?}");
+    assert!(all.resumed > 500 && all.studios > 50 && all.products > 50, "{all:?}");
 }
 
 #[test]

@@ -2,7 +2,7 @@
 //!
 //! The file `history` has each sealed entry after its length, in four bytes. Its chain ends at the first entry that
 //! does not open. A damaged length looks like a write that was cut short, so `history-length` says how many bytes were
-//! synced at least. The file `history-notes` is replaced as a whole.
+//! synced at least. The file `history-notes` is replaced as a whole, and so is `history-checkpoint`, which is only a cache.
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
@@ -19,6 +19,7 @@ use tidecast_trust::ArchiveKey;
 use crate::archive::Relocation;
 use crate::error::Error;
 use crate::history::chain::{Chain, page};
+use crate::history::checkpoint::{Checkpoint, Checkpointed};
 use crate::history::edit::Edit;
 use crate::history::entry::{ArchiveId, Place, Stamp};
 use crate::history::memory::MemoryLimit;
@@ -29,11 +30,15 @@ use crate::number_file;
 pub const COPY_FILE: &str = "history";
 const NOTES_FILE: &str = "history-notes";
 const NEXT_NOTES_FILE: &str = "history-notes.next";
+const CHECKPOINT_FILE: &str = "history-checkpoint";
+const NEXT_CHECKPOINT_FILE: &str = "history-checkpoint.next";
 const LENGTH_FILE: &str = "history-length";
 /// Room that an edge keeps for entries, so that bans can be synced after titles have filled its disk.
 const SPARE_ROOM: u64 = 4 << 20;
 /// The same for its next notes.
 const NOTES_ROOM: u64 = 64 << 10;
+/// What a checkpoint must leave of a disk, so that it never takes the room for which an edit is refused.
+const CHECKPOINT_LEAVES: u64 = 64 << 20;
 
 /// An open copy. Another process that opens it waits until this is dropped.
 pub struct LocalCopy {
@@ -48,6 +53,8 @@ pub struct CopyBytes {
     pub history: Bytes,
     /// The notes.
     pub notes: Bytes,
+    /// A sealed checkpoint, which need not be of these entries.
+    pub checkpoint: Bytes,
     /// How many bytes of entries were synced at least, if that is known.
     pub synced: Option<u64>,
 }
@@ -91,22 +98,24 @@ impl CopyBytes {
         key: &ArchiveKey,
         memory: Option<MemoryLimit>,
     ) -> Result<(Chain, Notes, bool), Flaw> {
-        let (mut chain, mut is_damaged) = (Chain::new(key).within(memory), false);
-        let (expected, mut taken) = (self.synced.unwrap_or(self.history.len() as u64), 0);
+        let (expected, mut entries) =
+            (self.synced.unwrap_or(self.history.len() as u64), Vec::new());
         while let Ok(length) = self.history.try_get_u32()
             && length as usize <= self.history.len()
         {
-            let sealed = self.history.split_to(length as usize);
-            if let Err(error) = chain.push(sealed) {
-                if matches!(error.flaw, Flaw::NoRoom | Flaw::TooNew(_)) {
-                    return Err(error.flaw);
-                }
-                tracing::warn!(%error, "the local copy of the history ends early");
-                is_damaged = true;
-                break;
-            }
-            taken += 4 + u64::from(length);
+            entries.push(self.history.split_to(length as usize));
         }
+        let mut chain = Chain::new(key).within(memory);
+        chain.resume_from(&std::mem::take(&mut self.checkpoint), &entries);
+        let mut is_damaged = false;
+        if let Err(error) = chain.extend(entries.into_iter().skip(chain.head().slot as usize)) {
+            if matches!(error.flaw, Flaw::NoRoom | Flaw::TooNew(_)) {
+                return Err(error.flaw);
+            }
+            tracing::warn!(%error, "the local copy of the history ends early");
+            is_damaged = true;
+        }
+        let taken = chain.bytes() + 4 * chain.head().slot;
         if taken < expected && !is_damaged {
             tracing::warn!(taken, expected, "the local copy of the history ends early");
             is_damaged = true;
@@ -173,13 +182,21 @@ impl LocalCopy {
         written.map_err(|cause| disk_error(&self.folder, &cause))
     }
 
+    /// Stores a checkpoint of a chain whose entries are all confirmed, if reading it would replay much without one.
+    pub fn keep_checkpoint(folder: &Path, chain: &Chain) {
+        if chain.is_due_a_checkpoint(chain.head().slot) {
+            store_checkpoint(folder, &chain.checkpoint_at(chain.state()));
+        }
+    }
+
     pub(crate) fn read(&self) -> Result<CopyBytes, Error> {
         let read = |name| match fs::read(self.folder.join(name)) {
             Err(cause) if cause.kind() == ErrorKind::NotFound => Ok(Bytes::new()),
             other => other.map(Bytes::from).map_err(|cause| disk_error(&self.folder, &cause)),
         };
         let synced = number_file::read(&self.folder.join(LENGTH_FILE));
-        Ok(CopyBytes { history: read(COPY_FILE)?, notes: read(NOTES_FILE)?, synced })
+        let checkpoint = read(CHECKPOINT_FILE).unwrap_or_default();
+        Ok(CopyBytes { history: read(COPY_FILE)?, notes: read(NOTES_FILE)?, checkpoint, synced })
     }
 
     pub(crate) fn write(&mut self, write: &CopyWrite) -> Result<(), Error> {
@@ -246,6 +263,29 @@ impl LocalCopy {
         fallocate(&file, FallocateFlags::KEEP_SIZE, 0, NOTES_ROOM).ok();
         Ok(file)
     }
+}
+
+/// Replaces a folder's checkpoint. Nothing rests on that, so it gives up if the disk is nearly full, or fails.
+pub fn store_checkpoint(folder: &Path, checkpoint: &Checkpoint) -> Option<Checkpointed> {
+    let (sealed, stored) = checkpoint.sealed(rand::random());
+    let next = folder.join(NEXT_CHECKPOINT_FILE);
+    let replace = || -> io::Result<()> {
+        let file = open_private(&next)?;
+        let disk = fstatvfs(&file)?;
+        let room = disk.f_bavail.saturating_mul(disk.f_frsize);
+        if disk.f_blocks > 0 && room < 2 * sealed.len() as u64 + CHECKPOINT_LEAVES {
+            return Err(ErrorKind::StorageFull.into());
+        }
+        file.set_len(0)?;
+        file.write_all_at(&sealed, 0)?;
+        file.sync_data()?;
+        fs::rename(&next, folder.join(CHECKPOINT_FILE))
+    };
+    let outcome = replace().inspect_err(|cause| {
+        tracing::debug!(%cause, "can't store a checkpoint of the history");
+        fs::remove_file(&next).ok();
+    });
+    outcome.ok().map(|()| stored)
 }
 
 /// The first of the `synced` entries that the copy in a folder does not give back from the disk.

@@ -154,6 +154,7 @@ impl Fleet {
         let Command { edit, intent } = command.into();
         let edit = match edit {
             Edit::Revoke(consoles) => Edit::Revoke(spelled_plainly(consoles)),
+            Edit::SetNetwork(map) => self.map_edit(map, stamp.seen).await?,
             other => other,
         };
         let call = Call::Edit(stamp, Command { edit, intent }.into());
@@ -381,6 +382,15 @@ impl Fleet {
     pub async fn shutdown(&self) {
         self.stop.send_replace(true);
         self.stop.closed().await;
+    }
+
+    /// Comparing large maps takes too long for the node's thread.
+    async fn map_edit(&self, map: Arc<NetworkMap>, seen: Place) -> Result<Edit, Error> {
+        if self.committed().head.slot < seen.slot {
+            self.catch_up().await?;
+        }
+        let state = self.committed();
+        Ok(spawn_blocking(move || state.map_edit(map)).await.expect("it does not panic"))
     }
 
     /// Nothing is proposed again while it only waits for the archive.

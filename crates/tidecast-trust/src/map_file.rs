@@ -1,6 +1,6 @@
 //! The TOML file in which an operator describes the provider's network.
 
-use std::collections::BTreeMap;
+use std::collections::HashMap;
 use std::net::SocketAddr;
 use std::ops::Range;
 use std::path::Path;
@@ -57,42 +57,60 @@ struct LinkTable {
     repeaters: Vec<Spanned<String>>,
 }
 
-/// Parses and checks a map that was read from `path`. An error names the line at fault.
-/// `lines_bps` stands for the slowest and the fastest line where the file leaves them out.
+/// A map's file, which has been parsed and has yet to be checked.
+pub struct MapText<'a> {
+    path: &'a Path,
+    text: &'a str,
+    file: MapFile,
+}
+
+impl<'a> MapText<'a> {
+    /// Parses what was read from `path`.
+    pub fn parse(path: &'a Path, text: &'a str) -> Result<Self, Error> {
+        Ok(Self { path, text, file: parse_toml(path, text)? })
+    }
+
+    /// Its map. An error names the line at fault.
+    /// `lines_bps` stands for the slowest and the fastest line where the file leaves them out.
+    pub fn map(&self, lines_bps: (u64, u64)) -> Result<NetworkMap, Error> {
+        let Self { path, text, file } = self;
+        let map = file.describe(lines_bps).and_then(NetworkMap::try_from);
+        let map = map.and_then(|map| map.with_repeaters(file.repeaters()?));
+        map.and_then(|map| map.with_relays(file.relays()?)).map_err(|MapError { part, cause }| {
+            let line = 1 + text[..file.span_of(part).start].matches('\n').count();
+            Error::invalid(path, format!("line {line}: {cause}"))
+        })
+    }
+}
+
+/// Parses and checks a map, as [`MapText`] does.
 pub fn parse_map(path: &Path, text: &str, lines_bps: (u64, u64)) -> Result<NetworkMap, Error> {
-    let file: MapFile = parse_toml(path, text)?;
-    let map = file.describe(lines_bps).and_then(NetworkMap::try_from);
-    let map = map.and_then(|map| map.with_repeaters(file.repeaters()?));
-    map.and_then(|map| map.with_relays(file.relays()?)).map_err(|MapError { part, cause }| {
-        let line = 1 + text[..file.span_of(part).start].matches('\n').count();
-        Error::invalid(path, format!("line {line}: {cause}"))
-    })
+    MapText::parse(path, text)?.map(lines_bps)
 }
 
 /// A map as the text that [`parse_map`] reads.
 pub fn spell_map(map: &NetworkMap) -> String {
-    let description = map.description();
-    let table = |(index, link): (LinkIndex, &Link)| LinkTable {
-        name: unplaced(link.name.clone()),
-        parent: link.parent.map(|parent| unplaced(map.link(parent).name.clone())),
-        rate: unplaced(Rate(link.rate_bps)),
-        prefixes: link.prefixes.iter().map(|prefix| unplaced(prefix.to_string())).collect(),
-        multicast: (!link.multicast).then_some(false),
-        lower_effort: link.lower_effort.then_some(true),
-        repeaters: map.repeaters_at(index).iter().map(|it| unplaced(it.1.to_string())).collect(),
+    MapFile::of(map, map.indices()).spelled()
+}
+
+/// The same of two maps, without the links that both have alike. Spelling a large map takes seconds.
+pub fn spell_differences(maps: [&NetworkMap; 2]) -> [String; 2] {
+    let spell = |own: &NetworkMap, other: &NetworkMap| {
+        let by_name: HashMap<_, _> = other.indices().map(|it| (&other.link(it).name, it)).collect();
+        let differs = |index: &LinkIndex| {
+            let theirs = by_name.get(&own.link(*index).name);
+            theirs.is_none_or(|it| settings(own, *index) != settings(other, *it))
+        };
+        MapFile::of(own, own.indices().filter(differs)).spelled()
     };
-    let file = MapFile {
-        version: Version,
-        slowest_line: Some(unplaced(Rate(description.slowest_line_bps))),
-        fastest_line: Some(unplaced(Rate(description.fastest_line_bps))),
-        links: (0..).zip(&description.links).map(table).collect(),
-        relays: map
-            .relays()
-            .iter()
-            .map(|it| RelayTable::new(it, &map.link(it.link).name))
-            .collect(),
-    };
-    toml::to_string(&file).expect("every field has a TOML form")
+    [spell(maps[0], maps[1]), spell(maps[1], maps[0])]
+}
+
+/// All that a map says of a link, in a form that another map's indices don't affect.
+fn settings(map: &NetworkMap, index: LinkIndex) -> impl PartialEq + use<'_> {
+    let Link { name: _, parent, rate_bps, prefixes, multicast, lower_effort } = map.link(index);
+    let repeaters = Vec::from_iter(map.repeaters_at(index).iter().map(|it| it.1));
+    (parent.map(|it| &map.link(it).name), rate_bps, prefixes, multicast, lower_effort, repeaters)
 }
 
 /// A relay at the link of this name, as a table to add to a map's text.
@@ -106,6 +124,34 @@ fn unplaced<T>(value: T) -> Spanned<T> {
 }
 
 impl MapFile {
+    fn of(map: &NetworkMap, links: impl Iterator<Item = LinkIndex>) -> Self {
+        let table = |index: LinkIndex| {
+            let link = map.link(index);
+            let repeaters = map.repeaters_at(index).iter().map(|it| unplaced(it.1.to_string()));
+            LinkTable {
+                name: unplaced(link.name.clone()),
+                parent: link.parent.map(|parent| unplaced(map.link(parent).name.clone())),
+                rate: unplaced(Rate(link.rate_bps)),
+                prefixes: link.prefixes.iter().map(|prefix| unplaced(prefix.to_string())).collect(),
+                multicast: (!link.multicast).then_some(false),
+                lower_effort: link.lower_effort.then_some(true),
+                repeaters: repeaters.collect(),
+            }
+        };
+        let relays = map.relays().iter().map(|it| RelayTable::new(it, &map.link(it.link).name));
+        Self {
+            version: Version,
+            slowest_line: Some(unplaced(Rate(map.description().slowest_line_bps))),
+            fastest_line: Some(unplaced(Rate(map.description().fastest_line_bps))),
+            links: links.map(table).collect(),
+            relays: relays.collect(),
+        }
+    }
+
+    fn spelled(&self) -> String {
+        toml::to_string(self).expect("every field has a TOML form")
+    }
+
     fn describe(&self, lines_bps: (u64, u64)) -> Result<Description, MapError> {
         // Links past the largest index are past the limit too, which is checked afterwards.
         let index = |place: usize| place.try_into().unwrap_or(LinkIndex::MAX);
@@ -122,7 +168,7 @@ impl MapFile {
     }
 
     fn relays(&self) -> Result<Vec<Relay>, MapError> {
-        let links: BTreeMap<_, _> =
+        let links: HashMap<_, _> =
             self.links.iter().map(|link| link.name.get_ref()).zip(0..).collect();
         let relay = |(place, table): (usize, &RelayTable)| {
             let RelayTable { name, link, address, ipv6_address, rate, key, origin, title_prefix } =
@@ -188,7 +234,7 @@ impl MapFile {
 }
 
 impl LinkTable {
-    fn link(&self, place: usize, indices: &BTreeMap<&Name, LinkIndex>) -> Result<Link, MapError> {
+    fn link(&self, place: usize, indices: &HashMap<&Name, LinkIndex>) -> Result<Link, MapError> {
         let parent = |name: &Name| {
             indices.get(name).copied().ok_or_else(|| MapError {
                 part: Part::Parent(place),

@@ -11,6 +11,8 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use serde::{Deserialize, Serialize};
+
 const CERTIFICATE: u8 = 2;
 const CUTOFF: u8 = 3;
 const LENGTH: usize = 16;
@@ -55,7 +57,7 @@ pub fn is_cutoff_of(holder: &str, serial: &[u8]) -> bool {
 }
 
 /// The serial numbers in the fleet's revocation lists. Clones share them.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RevokedSerials(Arc<BTreeSet<Vec<u8>>>);
 
 impl RevokedSerials {

@@ -2,13 +2,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tidecast_trust::spell_map;
+use tidecast_trust::spell_differences;
 use tidecast_wire::network_map::NetworkMap;
 use toml::{Table, Value};
 
 /// A line for each link or relay that comes or goes, and for each setting that changes. Order is no change.
 pub fn changes(old: &NetworkMap, new: &NetworkMap) -> Vec<String> {
-    let (old, new) = (parts(old), parts(new));
+    let [old, new] = spell_differences([old, new]).map(|text| parts(&text));
     let gone = old.keys().filter(|part| !new.contains_key(*part));
     let mut lines = Vec::from_iter(gone.map(|part| format!("Remove {part}")));
     for (part, settings) in &new {
@@ -29,8 +29,8 @@ pub fn changes(old: &NetworkMap, new: &NetworkMap) -> Vec<String> {
 }
 
 /// The settings of each link, each relay and the map itself. They come from its text, so none is missed.
-fn parts(map: &NetworkMap) -> BTreeMap<String, Table> {
-    let mut file: Table = spell_map(map).parse().expect("a map's text is TOML");
+fn parts(text: &str) -> BTreeMap<String, Table> {
+    let mut file: Table = text.parse().expect("a map's text is TOML");
     let mut parts = BTreeMap::new();
     for kind in ["link", "relay"] {
         let Some(Value::Array(tables)) = file.remove(kind) else { continue };

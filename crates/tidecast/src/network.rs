@@ -1,14 +1,19 @@
 //! `tidecast network`, and the table of `tidecast status --links`.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::Result;
 use clap::{Args, Subcommand};
-use tidecast_edge::admin::{Client, LinkStatus};
-use tidecast_trust::{parse_map, read_text, spell_map};
+use tidecast_edge::admin::{self, Client, LinkStatus};
+use tidecast_trust::{MapText, read_text, spell_map};
+use tidecast_wire::network_map::NetworkMap;
 
 use crate::map_changes::changes;
+use crate::output::note;
 use crate::{FleetOption, print_table, say};
+
+/// So many of the changes that wait for the archive are named.
+const MOST_NAMED: usize = 20;
 
 #[derive(Args)]
 pub struct Network {
@@ -41,45 +46,59 @@ impl Network {
             Command::Show { fleet } => {
                 say!("{}", spell_map(fleet.client()?.network()?.as_ref()).trim_end())?
             }
-            Command::Set { fleet, file, dry_run } => {
-                let text = read_text(&file)?;
-                // Its own mistakes are named first, with any lines, so that they need no fleet.
-                parse_map(&file, &text, (1, u64::MAX))?;
-                let compare = |client: &Client| -> Result<_> {
-                    let present = client.committed_network()?;
-                    let lines = present.description();
-                    let map =
-                        parse_map(&file, &text, (lines.slowest_line_bps, lines.fastest_line_bps))?;
-                    let changes = changes(&present, &map);
-                    let map = if changes.is_empty() { present.as_ref().clone() } else { map };
-                    Ok((changes, map))
-                };
-                let (changes, map) = match dry_run {
-                    true => compare(&fleet.client()?)?,
-                    false => fleet.change(|client| {
-                        let (changes, map) = compare(client)?;
-                        // Even the same map must be confirmed, and must defeat a command that is delayed.
-                        client.set_network(map.clone())?;
-                        Ok((changes, map))
-                    })?,
-                };
-                if changes.is_empty() {
-                    return Ok(say!("The map is in effect already, so nothing changes.")?);
-                } else if dry_run {
-                    return Ok(say!(
-                        "{}\nThis was a dry run, so nothing has changed.",
-                        changes.join("\n")
-                    )?);
-                }
-                let links = &map.description().links;
-                let prefixes: usize = links.iter().map(|link| link.prefixes.len()).sum();
-                let (links, relays) = (links.len(), map.relays().len());
-                say!(
-                    "The map is in effect. Links: {links}. Prefixes: {prefixes}. Relays: {relays}."
-                )?;
-            }
+            Command::Set { fleet, file, dry_run } => set(&fleet, &file, dry_run)?,
         }
         Ok(())
+    }
+}
+
+fn set(fleet: &FleetOption, file: &Path, dry_run: bool) -> Result<()> {
+    let text = read_text(file)?;
+    let text = MapText::parse(file, &text)?;
+    // Its own mistakes are named first, with any lines, so that they need no fleet.
+    text.map((1, u64::MAX))?;
+    let compare = |client: &Client| -> Result<_> {
+        let present = client.committed_network()?;
+        let lines = present.description();
+        let map = text.map((lines.slowest_line_bps, lines.fastest_line_bps))?;
+        let changes = changes(&present, &map);
+        let map = if changes.is_empty() { present.as_ref().clone() } else { map };
+        Ok((changes, map))
+    };
+    let (changes, map) = match dry_run {
+        true => compare(&fleet.client()?)?,
+        false => fleet.change(|client| {
+            let (changes, map) = compare(client)?;
+            // Even the same map must be confirmed, and must defeat a command that is delayed.
+            let outcome = client.set_network(map.clone());
+            if outcome.as_ref().is_err_and(admin::Error::is_unconfirmed) {
+                say_what_waits(client, &map);
+            }
+            Ok(outcome.map(|()| (changes, map))?)
+        })?,
+    };
+    if changes.is_empty() {
+        return Ok(say!("The map is in effect already, so nothing changes.")?);
+    } else if dry_run {
+        return Ok(say!("{}\nThis was a dry run, so nothing has changed.", changes.join("\n"))?);
+    }
+    let (links, prefixes, relays) = (map.indices().len(), map.prefixes(), map.relays().len());
+    Ok(say!("The map is in effect. Links: {links}. Prefixes: {prefixes}. Relays: {relays}.")?)
+}
+
+/// Lower rates and dropped relays act before the archive has them, so this asks what the edges serve by.
+fn say_what_waits(client: &Client, map: &NetworkMap) {
+    let Ok(served) = client.network() else { return };
+    let waiting = changes(&served, map);
+    let (named, rest) = waiting.split_at(waiting.len().min(MOST_NAMED));
+    let rest = (!rest.is_empty()).then(|| format!("\nand {} more", rest.len()));
+    match named {
+        [] => note!("Edges serve by the whole of this map already."),
+        _ => note!(
+            "Edges serve by this map already, except that these changes wait:\n{}{}",
+            named.join("\n"),
+            rest.unwrap_or_default()
+        ),
     }
 }
 

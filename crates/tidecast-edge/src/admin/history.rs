@@ -208,12 +208,14 @@ async fn follow(
             copy.save(&chain, kept.slot)?;
         }
     }
+    if can_keep {
+        LocalCopy::keep_checkpoint(fleet.path(), &chain);
+    }
     unconfirmed::compare(fleet, chain, place, can_keep).await
 }
 
 fn extend(chain: &mut Chain, sealed: Vec<Bytes>, known: Place) -> Result<(), Error> {
-    let pushed = sealed.into_iter().try_for_each(|entry| chain.push(entry));
-    pushed.map_err(|_| Error::LostHistory(known.slot))
+    chain.extend(sealed).map_err(|_| Error::LostHistory(known.slot))
 }
 
 pub(super) fn unusable(store: &dyn Store) -> impl Fn(ArchiveError) -> Error {

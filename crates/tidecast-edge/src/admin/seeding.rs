@@ -384,7 +384,7 @@ async fn copy_of(
             let is_current = link.ask::<Done>(&Request::Ready {}, FLEET_WAIT).await.is_ok();
             return Ok((chain, page, is_current));
         }
-        let pushed = page.sealed.into_iter().try_for_each(|entry| chain.push(entry));
+        let pushed = chain.extend(page.sealed);
         pushed.map_err(|flaw| Failure::NotNow(flaw.to_string()))?;
     }
 }

@@ -332,7 +332,7 @@ impl Status {
         let strays = strays.map(|id| {
             format!("edge {id} has not joined yet: start it, or run `tidecast remove-edge {id}`")
         });
-        let archive = self.archive_fault.iter().map(|fault| format!("{fault}. Until that is mended, changes may wait for it, and so would a fleet that lost most of its voters"));
+        let archive = self.archive_fault.iter().map(|fault| format!("{fault}. Until that is mended, changes may wait for it, and so would a fleet that lost most of its voters. If it will be down for long, move it with `tidecast seed-archive --archive PLACE`"));
         let sites = best.into_iter().flat_map(|view| &view.vital_sites);
         let lists = best.into_iter().flat_map(|view| &view.unfinished_lists).map(|rest| {
             format!(

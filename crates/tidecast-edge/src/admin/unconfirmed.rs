@@ -82,7 +82,7 @@ async fn fetch(fleet: &FleetDir, confirmed: &Chain, head: Place) -> Result<Chain
             ask_fleet(fleet, &Request::OwnCopy { after, reads: Format::NEWEST }).await?;
         if sealed.is_empty() {
             sleep(RETRY / 10).await;
-        } else if sealed.into_iter().try_for_each(|entry| chain.push(entry)).is_ok() {
+        } else if chain.extend(sealed).is_ok() {
             patience = Instant::now() + CURRENT_FOR;
         } else if before == confirmed.head() {
             break;

@@ -40,8 +40,20 @@ impl Cluster {
     }
 
     pub(crate) fn node_of(&self, machine: &Machine) -> Node {
-        let Disk { history, notes, synced } = machine.disk.clone();
-        Node::new(machine.edge, &self.key, CopyBytes { history: history.into(), notes, synced })
+        self.node_with(machine.edge, machine.disk.clone())
+    }
+
+    pub(crate) fn node_with(&self, edge: EdgeId, disk: Disk) -> Node {
+        let Disk { history, checkpoint, notes, synced } = disk;
+        Node::new(edge, &self.key, CopyBytes { history: history.into(), notes, checkpoint, synced })
+    }
+
+    /// Has a machine store a checkpoint, as a real edge does when one is due. Returns whether it had one to store.
+    pub fn store_checkpoint(&mut self, index: usize) -> bool {
+        let machine = &mut self.machines[index];
+        let Some(checkpoint) = machine.running().and_then(Node::checkpoint) else { return false };
+        machine.disk.checkpoint = checkpoint.sealed([0; 12]).0;
+        true
     }
 
     /// Cuts a machine's power, which tears any write that is under way.

@@ -7,6 +7,8 @@ mod disks;
 mod formats;
 mod leaders;
 mod lost_bans;
+mod lost_site;
+mod maps;
 mod members;
 mod restores;
 mod support;

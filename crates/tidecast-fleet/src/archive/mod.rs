@@ -179,18 +179,18 @@ pub struct Tail {
 impl Tail {
     /// Adds to a chain the entries that it lacks. If that fails, the chain keeps the good ones before the bad.
     pub fn extend(&self, chain: &mut Chain) -> Result<(), BadEntry> {
-        for (slot, sealed) in &self.entries {
-            let next = chain.head().slot + 1;
-            let previous =
-                chain.place(slot - 1).ok_or(BadEntry { slot: next, flaw: Flaw::Missing })?;
-            if *slot == next {
-                chain.push(sealed.clone())?;
-            } else if chain.sealed(*slot) != sealed {
-                chain.open_after(previous, sealed)?;
-                return Err(BadEntry { slot: *slot, flaw: Flaw::Diverges });
-            }
+        let head = chain.head().slot;
+        let (held, new) = self.entries.split_at(self.entries.partition_point(|it| it.0 <= head));
+        if let Some((slot, sealed)) = held.iter().find(|(slot, it)| chain.sealed(*slot) != it) {
+            chain.open_after(chain.place(slot - 1).expect("it has the next"), sealed)?;
+            return Err(BadEntry { slot: *slot, flaw: Flaw::Diverges });
         }
-        Ok(())
+        let unbroken = new.iter().zip(head + 1..).take_while(|(entry, next)| entry.0 == *next);
+        chain.extend(unbroken.map(|(entry, _)| entry.1.clone()))?;
+        match chain.head().slot {
+            last if last == head + new.len() as u64 => Ok(()),
+            last => Err(BadEntry { slot: last + 1, flaw: Flaw::Missing }),
+        }
     }
 }
 

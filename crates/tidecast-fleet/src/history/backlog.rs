@@ -57,9 +57,7 @@ impl State {
         confirmed: &Catalogue,
     ) {
         match verdict.restriction() {
-            Some(Edit::SetNetwork(map)) => {
-                self.limited_map(&map).into_iter().for_each(|it| self.make(&it))
-            }
+            Some(map @ (Edit::SetNetwork(_) | Edit::ChangeNetwork(_))) => self.ban_relays(&map),
             other => other.iter().for_each(|it| self.restrict(it)),
         }
         let Verdict::Made(Edit::SetBranch { name, branch, now, .. }) = verdict else { return };

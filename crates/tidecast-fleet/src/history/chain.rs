@@ -3,10 +3,10 @@
 use std::ops::RangeInclusive;
 
 use bytes::Bytes;
-use immutable_chunkmap::map::MapS;
 use tidecast_trust::ArchiveKey;
 use tidecast_wire::ids::ObjectId;
 
+use super::checkpoint::Checkpointed;
 use super::entry::{
     Appendix, ArchiveId, Body, Entry, Genesis, Place, Repeats, Verdict, entry_name,
 };
@@ -14,7 +14,6 @@ use super::lists::RestOfList;
 use super::memory::{MemoryLimit, consoles_in_genesis, fits, footprint};
 use super::seal::{self, Flaw, Seal};
 use super::state::State;
-use super::unfinished::Unfinished;
 use crate::codec;
 use crate::format::Format;
 
@@ -31,12 +30,13 @@ pub struct Chain {
     seal: Seal,
     entries: Vec<(Place, Bytes)>,
     state: State,
-    /// The slot whose appendix was last seen to have each index.
-    indexes: MapS<ObjectId, u64>,
-    lists: Unfinished,
+    /// The state after the last of them that was said to be confirmed. It only shortens replays.
+    confirmed: State,
+    /// The last checkpoint that was stored of them.
+    pub(super) checkpointed: Checkpointed,
     /// The size of its entries.
     bytes: u64,
-    memory: Option<MemoryLimit>,
+    pub(super) memory: Option<MemoryLimit>,
     reads: Format,
 }
 
@@ -66,8 +66,8 @@ impl Chain {
             seal: Seal::new(key),
             entries: Vec::new(),
             state: State::default(),
-            lists: Unfinished::default(),
-            indexes: MapS::new(),
+            confirmed: State::default(),
+            checkpointed: Checkpointed::default(),
             bytes: 0,
             memory: None,
             reads: Format::NEWEST,
@@ -122,12 +122,12 @@ impl Chain {
 
     /// The long lists of consoles of which it has only some parts.
     pub fn unfinished_lists(&self) -> Vec<RestOfList> {
-        self.lists.open(&self.state)
+        self.state.unfinished_lists()
     }
 
     /// What entry 1 says, if it has that.
     pub fn first_state(&self) -> Option<State> {
-        self.place(1).map(|_| self.state_at(1, State::default()))
+        self.place(1).map(|_| self.state_at(1))
     }
 
     /// The archive in which its last group was started.
@@ -157,23 +157,43 @@ impl Chain {
             (slot + 1..).zip(entries).skip_while(|(slot, it)| self.contains(Place::of(*slot, it)));
         let (slot, first) = other.next()?;
         let mut chain = self.prefix(self.place(slot - 1)?.slot);
-        chain.push(first).ok()?;
-        other.try_for_each(|(_, entry)| chain.push(entry)).ok().map(|()| chain)
+        chain.extend([first].into_iter().chain(other.map(|it| it.1))).ok().map(|()| chain)
     }
 
     /// Adds the next entry. Nothing changes if that fails.
     pub fn push(&mut self, sealed: Bytes) -> Result<(), BadEntry> {
-        self.check_room(&sealed).map_err(|flaw| BadEntry { slot: self.head().slot + 1, flaw })?;
-        let (body, appendix) = self.open_after(self.head(), &sealed)?;
-        let place = Place::of(self.head().slot + 1, &sealed);
-        for index in &appendix.indexes {
-            self.indexes.insert_cow(object_of(index), place.slot);
+        self.extend([sealed])
+    }
+
+    /// Adds the next entries, up to any that is bad. It builds a map only once, however often they change it.
+    pub fn extend(&mut self, entries: impl IntoIterator<Item = Bytes>) -> Result<(), BadEntry> {
+        let outcome = entries.into_iter().try_for_each(|sealed| {
+            let slot = self.head().slot + 1;
+            self.check_room(&sealed).map_err(|flaw| BadEntry { slot, flaw })?;
+            let (body, appendix) = self.open_after(self.head(), &sealed)?;
+            let place = Place::of(slot, &sealed);
+            self.state.apply(place, (body, &appendix));
+            self.bytes += sealed.len() as u64;
+            self.entries.push((place, sealed));
+            Ok(())
+        });
+        self.state.settle_map(None);
+        outcome
+    }
+
+    /// Gives an empty chain its first entries, and the state that they are known to lead to.
+    pub(super) fn resume(&mut self, entries: Vec<(Place, Bytes)>, state: State) {
+        assert_eq!((self.head().slot, entries.len() as u64), (0, state.head.slot));
+        self.bytes = entries.iter().map(|(_, sealed)| sealed.len() as u64).sum();
+        (self.entries, self.confirmed, self.state) = (entries, state.clone(), state);
+    }
+
+    /// Takes note that its entries up to a slot are confirmed, and returns the state after them.
+    pub(crate) fn confirm(&mut self, slot: u64) -> &State {
+        if slot != self.confirmed.head.slot {
+            self.confirmed = self.state_at(slot);
         }
-        self.state.apply(place, (body, &appendix));
-        self.bytes += sealed.len() as u64;
-        self.lists.note(appendix.lists, &self.state);
-        self.entries.push((place, sealed));
-        Ok(())
+        &self.confirmed
     }
 
     /// The next sealed entries after a slot: up to 1 MiB of them, or one that is larger. It is empty only at the end.
@@ -189,7 +209,7 @@ impl Chain {
 
     /// The bytes of a build's index or preview, if an entry keeps them.
     pub fn index(&self, object: ObjectId) -> Option<Bytes> {
-        let slot = *self.indexes.get(&object).filter(|slot| **slot <= self.head().slot)?;
+        let slot = *self.state.indexes.get(&object)?;
         let (_, appendix) = self.open_after(self.place(slot - 1)?, self.sealed(slot)).ok()?;
         appendix.indexes.into_iter().find(|index| object_of(index) == object)
     }
@@ -270,8 +290,7 @@ impl Chain {
 
     /// The same chain up to a slot.
     pub(crate) fn prefix(&self, slot: u64) -> Self {
-        let entries = self.entries[..slot as usize].to_vec();
-        let state = self.state_at(slot, State::default());
+        let (entries, state) = (self.entries[..slot as usize].to_vec(), self.state_at(slot));
         Self {
             seal: self.seal.clone(),
             bytes: entries.iter().map(|(_, sealed)| sealed.len() as u64).sum(),
@@ -279,22 +298,29 @@ impl Chain {
             reads: self.reads,
             entries,
             state,
-            indexes: self.indexes.clone(),
-            lists: self.lists.until(slot),
+            confirmed: self.last_known_by(slot),
+            checkpointed: Some(self.checkpointed)
+                .filter(|it| it.place.slot <= slot)
+                .unwrap_or_default(),
         }
     }
 
-    /// The state after a slot. It is reached from `earlier`, if that is on the way.
-    pub(crate) fn state_at(&self, slot: u64, earlier: State) -> State {
+    /// The state after a slot.
+    pub(crate) fn state_at(&self, slot: u64) -> State {
         if slot == self.head().slot {
             return self.state.clone();
         }
-        let is_on_the_way = earlier.head.slot <= slot && self.contains(earlier.head);
-        let mut state = if is_on_the_way { earlier } else { State::default() };
+        let mut state = self.last_known_by(slot);
         for (place, (body, appendix)) in self.opened(state.head.slot + 1..=slot) {
             state.apply(place, (body, &appendix));
         }
+        state.settle_map(self.state.catalogue.network.as_ref());
         state
+    }
+
+    /// The state from which a replay reaches a slot soonest.
+    fn last_known_by(&self, slot: u64) -> State {
+        Some(&self.confirmed).filter(|it| it.head.slot <= slot).cloned().unwrap_or_default()
     }
 
     pub(super) fn verdicts(

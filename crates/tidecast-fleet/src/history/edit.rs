@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use tidecast_trust::Peer;
 use tidecast_wire::catalogue::{Branch, Title};
 use tidecast_wire::ids::{ConsoleId, EdgeId, Name};
-use tidecast_wire::network_map::NetworkMap;
+use tidecast_wire::network_map::{MapChange, NetworkMap};
 use tidecast_wire::product::Product;
 use tidecast_wire::studio::{Studio, StudioId};
 use tidecast_wire::token::{Fingerprint, TokenKey, TokenKeys};
@@ -29,6 +29,8 @@ pub enum Edit {
     Unrevoke(Vec<ConsoleId>),
     /// Replaces the map of the provider's network.
     SetNetwork(Arc<NetworkMap>),
+    /// The same by its difference from the present one. See [`State::map_edit`](crate::State::map_edit).
+    ChangeNetwork(Arc<MapChange>),
     /// Sets the map only if there is none, so that it can't undo an operator's.
     SeedNetwork(Arc<NetworkMap>),
     /// Trusts these token keys too: all of them, or none if one is refused.
@@ -89,13 +91,14 @@ impl Edit {
     }
 
     /// The part of it that may take access away. The time of a release or of a branch's move does,
-    /// if it is later than the last. A map does, if it drops a relay or narrows its titles.
+    /// if it is later than the last. A map does, if it drops a relay, narrows its titles or lowers a rate.
     pub(crate) fn restriction(&self) -> Option<Self> {
         match self {
             Self::Publish(name, Title { release_at: Some(at), .. })
             | Self::Reschedule(name, at) => Some(Self::Reschedule(name.clone(), *at)),
             Self::SetBranch { .. }
             | Self::SetNetwork(_)
+            | Self::ChangeNetwork(_)
             | Self::Withdraw(_)
             | Self::Revoke(_)
             | Self::RemoveTokenKey(_)

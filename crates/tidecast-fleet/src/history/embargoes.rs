@@ -3,13 +3,14 @@
 //! A title has one release time, which the next move replaces. This is what it goes back to if that move is called off.
 
 use immutable_chunkmap::map::MapS;
+use serde::{Deserialize, Serialize};
 use tidecast_wire::catalogue::{Catalogue, Title};
 use tidecast_wire::ids::Name;
 
 use super::edit::Edit;
 
 /// The time that each branch waits for, by its build and its own name.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Embargoes(MapS<(Name, Name), u64>);
 
 impl Embargoes {

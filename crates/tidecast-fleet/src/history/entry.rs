@@ -1,7 +1,7 @@
 //! What the chain's entries hold.
 //!
 //! Every edge must reach the same state, so an unknown field or variant is never skipped. Never rename one, or
-//! change what it does: stored entries are applied again at every start. A new one needs a [`Format`].
+//! change what it does: stored entries are applied again. A new one needs a [`Format`].
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
@@ -212,7 +212,7 @@ impl Default for Genesis {
 }
 
 /// The start of a group, which ends the one before it.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Start {
     /// The archive in which it won its slot.
     pub archive: ArchiveId,

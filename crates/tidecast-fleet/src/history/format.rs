@@ -34,7 +34,7 @@ impl Edit {
             | Self::MoveEdge(_)
             | Self::RemoveEdge(_)
             | Self::SetBranch { name: _, branch: _, now: _, releases: _ } => Format::V0_6,
-            Self::GiveProduct(..) => Format::V0_7,
+            Self::GiveProduct(..) | Self::ChangeNetwork(_) => Format::V0_7,
         }
     }
 }

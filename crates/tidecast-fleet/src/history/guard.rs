@@ -6,6 +6,7 @@
 use std::fmt;
 
 use immutable_chunkmap::map::MapS;
+use serde::{Deserialize, Serialize};
 use tidecast_wire::catalogue::Catalogue;
 use tidecast_wire::ids::{ConsoleId, EdgeId, Name};
 use tidecast_wire::studio::StudioId;
@@ -14,7 +15,7 @@ use tidecast_wire::token::Fingerprint;
 use super::edit::Edit;
 
 /// A thing that edits can contend for.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Subject {
     Title(Name),
     Branch(Name),
@@ -56,7 +57,7 @@ pub fn subjects(edit: &Edit) -> Vec<Subject> {
             std::iter::once(Subject::Branch(name.clone())).chain(titles).collect()
         }
         Edit::GiveProduct(builds, _) => builds.iter().cloned().map(Subject::Product).collect(),
-        Edit::SetNetwork(_) => vec![Subject::Network],
+        Edit::SetNetwork(_) | Edit::ChangeNetwork(_) => vec![Subject::Network],
         Edit::AddStudio { studio, in_place_of } => {
             in_place_of.iter().chain([&studio.id]).copied().map(Subject::Studio).collect()
         }
@@ -70,16 +71,30 @@ pub fn subjects(edit: &Edit) -> Vec<Subject> {
 }
 
 /// The slots in which each subject was last edited.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Guard(MapS<Subject, LastEdits>);
 
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(from = "[u64; 3]", into = "[u64; 3]")]
 pub struct LastEdits {
     pub any: u64,
     /// The last that would undo a ban of it. For a title, only a publish does.
     pub grant: u64,
     /// The last that gave a title a release time of its own, and so would undo an embargo.
     pub timed: u64,
+}
+
+// A checkpoint may have a million of these, so it leaves out their fields' names.
+impl From<LastEdits> for [u64; 3] {
+    fn from(LastEdits { any, grant, timed }: LastEdits) -> Self {
+        [any, grant, timed]
+    }
+}
+
+impl From<[u64; 3]> for LastEdits {
+    fn from([any, grant, timed]: [u64; 3]) -> Self {
+        Self { any, grant, timed }
+    }
 }
 
 impl Guard {

@@ -19,6 +19,9 @@ const LEAST_FOOTPRINT: u64 = 48 << 20;
 /// What a console takes among the revoked, and again in the guard.
 const CONSOLE_BYTES: u64 = 300;
 
+/// The least memory has room for a map of so many links, and each further one takes so many bytes.
+const LINKS: (usize, u64) = (16_384, 1500);
+
 /// The bytes by which the limit on an edge's memory passes the least in which it runs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct SpareMemory(pub u64);
@@ -77,6 +80,11 @@ pub(crate) fn fits(limit: Option<MemoryLimit>, bytes: u64) -> bool {
 /// The memory that a history takes. Its entries count twice, as they are copied to be synced or compared.
 pub fn footprint(sealed_bytes: u64, consoles: usize) -> u64 {
     2 * sealed_bytes + CONSOLE_BYTES * consoles as u64
+}
+
+/// How many consoles would take the memory of a map with so many links.
+pub(super) fn map_as_consoles(links: usize) -> usize {
+    links.saturating_sub(LINKS.0) * (LINKS.1 / CONSOLE_BYTES) as usize
 }
 
 /// How many consoles the plain text of entry 1 revokes. Counting them takes no memory.

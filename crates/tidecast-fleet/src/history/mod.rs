@@ -3,6 +3,7 @@
 pub mod backlog;
 mod builds;
 pub mod chain;
+pub mod checkpoint;
 pub mod command;
 pub mod edit;
 mod embargoes;
@@ -14,6 +15,7 @@ mod guard;
 mod lapses;
 pub mod lists;
 mod lost_moves;
+pub mod maps;
 pub mod memory;
 mod order;
 mod orphans;

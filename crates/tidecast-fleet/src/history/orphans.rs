@@ -44,9 +44,13 @@ impl Chain {
             let restriction = verdict
                 .restriction()
                 .and_then(|it| self.state().still_restricted(it, (winner.state(), fork.slot)));
-            // A map grants too, so it yields to any other that has been set since the fork.
+            // A map grants too, so it yields to any that a later command has set since the fork.
             let seen =
                 if matches!(restriction, Some(Edit::SetNetwork(_))) { fork } else { before_bans };
+            if matches!(restriction, Some(Edit::SetNetwork(_))) {
+                // A map may be large, and set again every night.
+                restrictions.retain(|(_, earlier)| !matches!(earlier, Edit::SetNetwork(_)));
+            }
             restrictions.extend(restriction.map(stamped(seen, RESTRICTION)));
             // One that was only reinstated is older than its group.
             let group =
@@ -194,6 +198,11 @@ impl State {
             Edit::Revoke(consoles) => consoles.retain(|it| catalogue.revoked.contains(it)),
             Edit::Reschedule(name, at) => cap(name, at),
             Edit::SetNetwork(map) => is_undone = catalogue.network.as_ref() != Some(map),
+            // The winner may lack its base, so the whole map returns.
+            Edit::ChangeNetwork(change) => {
+                let map = catalogue.network.clone().filter(|it| it.hash() == change.result);
+                return map.map(Edit::SetNetwork);
+            }
             Edit::SetBranch { name, branch, now, releases } => {
                 *branch = self.branch_for(winner, name, (branch.is_none(), *now));
                 releases.iter_mut().for_each(|(title, at)| cap(title, at));

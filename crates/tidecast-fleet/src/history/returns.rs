@@ -45,9 +45,9 @@ impl State {
             both.any(|it| self.began_after(by(self.guard.last(&it)), banned))
         };
         let is_listed = |title: &Name| self.catalogue.titles.contains_key(title);
-        // A lost branch or map is a whole value, which may have been meant to take nothing away. So it yields to any
+        // A lost branch is a whole value, which may have been meant to take nothing away. So it yields to any
         // that has landed since, unless it put off the very move that is coming.
-        let is_whole_value = matches!(restriction, Edit::SetBranch { .. } | Edit::SetNetwork(_));
+        let is_whole_value = matches!(restriction, Edit::SetBranch { .. });
         let yields_to_any = is_whole_value && !self.puts_off_coming_move(&restriction);
         let is_granted = |subject: &Subject| {
             let slot = self.guard.last(subject).grant;
@@ -63,7 +63,7 @@ impl State {
                 return Err(Rejection::UnknownTitle(title.clone()));
             }
             Edit::Reschedule(title, at) => cap(title, at),
-            // The entry has the whole map, since no edit only narrows relays.
+            // The entry has the whole map, since no edit only narrows relays and lowers rates.
             Edit::SetNetwork(lost) => {
                 let nothing_left = || Rejection::Overtaken(Subject::Network.to_string());
                 restriction = self.limited_map(lost).ok_or_else(nothing_left)?;

@@ -34,6 +34,7 @@ impl State {
                 Edit::Publish(name, title)
             }
             Edit::SetBranch { name, branch, now, .. } => builds.set_branch(name, branch, now),
+            Edit::ChangeNetwork(change) => self.fitting_change(change)?,
             other => other,
         };
         self.check(&edit, served)?;
@@ -61,8 +62,8 @@ impl State {
         let mut trial = self.clone();
         trial.make(edit);
         let (before, after) = (&self.catalogue, &trial.catalogue);
-        (&before.titles, &before.branches, &before.network, &before.token_keys)
-            != (&after.titles, &after.branches, &after.network, &after.token_keys)
+        (&before.titles, &before.branches, self.map_hash(), &before.token_keys)
+            != (&after.titles, &after.branches, trial.map_hash(), &after.token_keys)
             || matches!(subject, Subject::Product(it) if before.product_of(it) != after.product_of(it))
             || self.members != trial.members
             || self.studios != trial.studios

@@ -6,25 +6,30 @@ use std::sync::Arc;
 
 use immutable_chunkmap::map::MapS;
 use immutable_chunkmap::set::SetS;
+use serde::{Deserialize, Serialize};
 use tidecast_trust::Revocations;
 use tidecast_wire::catalogue::{Catalogue, Title};
-use tidecast_wire::ids::{EdgeId, Name};
-use tidecast_wire::network_map::NetworkMap;
+use tidecast_wire::ids::{EdgeId, Name, ObjectId};
+use tidecast_wire::network_map::MapChange;
 use tidecast_wire::studio::{Studio, StudioId};
 use tidecast_wire::time::FleetTime;
 
+use super::chain::object_of;
 use super::edit::Edit;
 use super::embargoes::Embargoes;
 use super::entry::{Appendix, Body, Place, Stamp, Start, Verdict, next_id};
 use super::guard::Guard;
-use super::memory::SpareMemory;
+use super::memory::{SpareMemory, map_as_consoles};
 use super::roster::Members;
 use super::since::Since;
+use super::unfinished::Unfinished;
 use crate::error::{Rejection, StrandedTitle};
 use crate::format::Format;
 
 /// The result of applying a chain. Clones share what they have in common.
-#[derive(Clone, Debug, Default)]
+///
+/// A checkpoint stores every field, so all that entries add up to belongs here.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct State {
     /// The last entry applied.
     pub head: Place,
@@ -33,7 +38,10 @@ pub struct State {
     /// How many edits have been made. Unlike the head, this does not rise with a cold start.
     pub changes: u64,
     /// It has no epochs, which exist only in a group's memory.
+    #[serde(with = "super::checkpoint::whole_catalogue")]
     pub catalogue: Arc<Catalogue>,
+    /// Changes that the catalogue's map has yet to get. There are none once it is [settled](Self::settle_map).
+    pub(super) map_changes: Vec<Arc<MapChange>>,
     /// The edges.
     pub members: Arc<Members>,
     /// Those that have left.
@@ -77,10 +85,13 @@ pub struct State {
     sequel: Option<u64>,
     /// The slot in which each edit was decided, by its stamp's ID, with any refusal.
     pub(crate) decided: MapS<u64, (u64, Option<Arc<Rejection>>)>,
+    /// The slot whose appendix was last seen to have each index.
+    pub(super) indexes: MapS<ObjectId, u64>,
+    pub(super) lists: Arc<Unfinished>,
 }
 
 /// An edge that was removed, and has no vote.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Former {
     pub address: SocketAddr,
     /// The entry with which it left.
@@ -99,6 +110,9 @@ impl State {
             self.note_grant(place.slot, began);
         }
         self.note_indexes(&appendix.indexes);
+        for index in &appendix.indexes {
+            self.indexes.insert_cow(object_of(index), place.slot);
+        }
         for edit in appendix.repeats.as_ref().map(|it| it.edits(self)).iter().flatten() {
             self.guard.note(edit, place.slot, Some(&self.catalogue));
         }
@@ -138,6 +152,7 @@ impl State {
         for (id, why) in &appendix.shortages {
             self.decide(*id, &Verdict::Refused(Rejection::InWords(why.clone())), place.slot);
         }
+        self.note_lists(&appendix.lists);
     }
 
     /// Notes when the command of a grant in this slot began. Returns the earliest so far.
@@ -155,6 +170,11 @@ impl State {
 
     pub(crate) fn decide(&mut self, id: u64, verdict: &Verdict, slot: u64) {
         let mut refusal = None;
+        if let Verdict::Made(Edit::SetNetwork(_)) | Verdict::Reinstated(Edit::SetNetwork(_)) =
+            verdict
+        {
+            self.settle_map(None);
+        }
         if matches!(verdict, Verdict::Made(edit) | Verdict::Reinstated(edit) if self.loses_by(edit))
         {
             self.last_ban = slot;
@@ -218,12 +238,6 @@ impl State {
         }
     }
 
-    /// The edit that takes from the present map's relays whatever `other` does not give them, if that is anything.
-    pub(super) fn limited_map(&self, other: &NetworkMap) -> Option<Edit> {
-        let limited = self.catalogue.network.as_ref()?.with_relays_limited_by(other)?;
-        Some(Edit::SetNetwork(limited.into()))
-    }
-
     pub(super) fn make(&mut self, edit: &Edit) {
         match edit {
             Edit::Publish(name, title) => {
@@ -251,7 +265,8 @@ impl State {
                 let revoked = &mut self.catalogue().revoked;
                 consoles.iter().for_each(|console| _ = revoked.remove_cow(console));
             }
-            Edit::SetNetwork(map) => self.catalogue().network = Some(map.clone()),
+            Edit::SetNetwork(map) => self.set_map(map.clone()),
+            Edit::ChangeNetwork(change) => self.change_map(change),
             Edit::SeedNetwork(map) => _ = self.catalogue().network.get_or_insert(map.clone()),
             Edit::AddTokenKeys(added) => {
                 let keys = Arc::make_mut(self.catalogue().token_keys.get_or_insert_default());
@@ -286,9 +301,9 @@ impl State {
         }
     }
 
-    /// How many consoles count toward its footprint.
+    /// How many consoles count toward its footprint, with those that a large map counts as.
     pub(crate) fn consoles(&self) -> usize {
-        self.catalogue.revoked.len() + self.guard.len()
+        self.catalogue.revoked.len() + self.guard.len() + map_as_consoles(self.map_links())
     }
 
     /// A count that rises whenever an edge may have lost its right to epochs' secrets. A removed voter
@@ -315,6 +330,10 @@ impl State {
             Edit::SetBranch { releases, .. } => releases.iter().any(|(it, at)| puts_off(it, at)),
             // A repeat has only what is left of the first one's wait for clones.
             Edit::Withdraw(name) => self.catalogue.titles.get(name).is_some_and(|it| !it.withdrawn),
+            Edit::ChangeNetwork(change) => change.bans_a_relay,
+            Edit::SetNetwork(new) => {
+                self.catalogue.network.iter().any(|old| old.with_relays_limited_by(new).is_some())
+            }
             _ => edit.is_ban(),
         }
     }

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use serde::{Deserialize, Serialize};
 use tidecast_wire::ids::ConsoleId;
 
 use super::guard::Subject;
@@ -12,26 +13,28 @@ use super::state::State;
 const MOST_LISTS: usize = 16;
 
 /// The lists that a chain has begun and not finished, each by its last console, with the slot of its latest part.
-#[derive(Clone, Default)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct Unfinished(BTreeMap<ConsoleId, (u64, RestOfList)>);
 
-impl Unfinished {
-    /// Takes in the entry that has led to `state`.
-    pub fn note(&mut self, lists: Vec<RestOfList>, state: &State) {
-        self.0.extend(lists.into_iter().map(|rest| (rest.last.clone(), (state.head.slot, rest))));
-        // A finished one is kept while there is room, since its last entry may yet lose its slot.
-        while self.0.len() > MOST_LISTS {
-            let least = self.0.values().min_by_key(|list| (is_open(list, state), list.0));
-            least.map(|(_, rest)| rest.last.clone()).and_then(|last| self.0.remove(&last));
+impl State {
+    /// Takes in the lists of the entry that has just been applied.
+    pub(super) fn note_lists(&mut self, lists: &[RestOfList]) {
+        if lists.is_empty() {
+            return;
         }
+        let mut all = self.lists.0.clone();
+        all.extend(lists.iter().map(|rest| (rest.last.clone(), (self.head.slot, rest.clone()))));
+        all.retain(|_, list| is_open(list, self));
+        while all.len() > MOST_LISTS {
+            let oldest = all.values().min_by_key(|list| list.0);
+            oldest.map(|(_, rest)| rest.last.clone()).and_then(|last| all.remove(&last));
+        }
+        self.lists = Unfinished(all).into();
     }
 
-    pub fn until(&self, slot: u64) -> Self {
-        Self(self.0.clone().into_iter().filter(|(_, (latest, _))| *latest <= slot).collect())
-    }
-
-    pub fn open(&self, state: &State) -> Vec<RestOfList> {
-        self.0.values().filter(|list| is_open(list, state)).map(|(_, rest)| rest.clone()).collect()
+    pub(super) fn unfinished_lists(&self) -> Vec<RestOfList> {
+        let open = self.lists.0.values().filter(|list| is_open(list, self));
+        open.map(|(_, rest)| rest.clone()).collect()
     }
 }
 

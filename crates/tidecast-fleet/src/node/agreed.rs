@@ -31,6 +31,9 @@ pub struct Agreed {
     pub version: Version,
     /// A quorum is most of each set. There are several while seats change hands, as in Raft's joint consensus.
     pub seats: Vec<Seats>,
+    /// A voter that the last set of seats leaves out, so that the group can outlast the loss of one more.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub unseated: Option<EdgeId>,
     pub head: Place,
     /// The last slot that the archive and most voters' copies have.
     pub confirmed: u64,
@@ -65,6 +68,12 @@ impl Agreed {
 
     pub fn is_quorum(&self, counts: impl Fn(EdgeId, Incarnation) -> bool) -> bool {
         self.quorum_value(|edge, incarnation| counts(edge, incarnation).into()) > 0
+    }
+
+    /// The highest value that most voters have reached, seated or not. A quorum implies that, unless one is unseated.
+    pub fn most_voters_value(&self, value: impl Fn(EdgeId) -> u64) -> u64 {
+        let Some((unseated, seats)) = self.unseated.zip(self.seats.last()) else { return u64::MAX };
+        majority_value(seats.keys().copied().chain([unseated]).map(value))
     }
 
     pub fn seats(&self, edge: EdgeId, incarnation: Incarnation) -> bool {

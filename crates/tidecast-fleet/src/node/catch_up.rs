@@ -52,7 +52,7 @@ impl Node {
         if after != self.chain.head() || self.cold_start.is_pledged() || entries.is_empty() {
             return;
         }
-        self.unreadable = entries.into_iter().try_for_each(|entry| self.chain.push(entry)).err();
+        self.unreadable = self.chain.extend(entries).err();
         self.fetched_at = self.fetched_at.filter(|_| self.unreadable.is_some());
         self.review_group(false, host);
         self.check_time_by_chain(host);

@@ -92,7 +92,13 @@ impl Node {
             return;
         };
         campaign.votes.insert(from, voter);
-        if member.accepted.agreed.is_quorum(|edge, seat| campaign.votes.get(&edge) == Some(&seat)) {
+        let (agreed, callers) = (&member.accepted.agreed, &self.cold_start.callers);
+        // Half of the voters can be a quorum, but they would serve nobody, and would keep a cold start off.
+        let runs =
+            |edge| edge == self.id || within(callers.get(&edge).copied(), LOYALTY, host.now());
+        if agreed.is_quorum(|edge, seat| campaign.votes.get(&edge) == Some(&seat))
+            && agreed.most_voters_value(|edge| runs(edge).into()) > 0
+        {
             match canvass.ballot {
                 Ballot::PreVote => self.campaign(Ballot::Vote, host),
                 Ballot::Vote | Ballot::Handover => self.become_leader(host),

@@ -104,7 +104,7 @@ impl Node {
         if proposed.is_some_and(|time| self.clock.is_behind(time, host.now())) {
             self.notice_pause(host.now());
         }
-        self.served.follow(&self.chain, agreed, host);
+        self.served.follow(&mut self.chain, agreed, host);
         if has_caught_up {
             self.served.show(agreed);
         }

@@ -13,6 +13,7 @@ use crate::archive::{ArchiveError, ArchiveReply, ArchiveRequest};
 use crate::clock::Era;
 use crate::copy::CopyWrite;
 use crate::error::Error;
+use crate::history::checkpoint::Checkpointed;
 use crate::history::entry::Place;
 
 /// A node's clock, peers, disk and archive. No method may block.
@@ -61,6 +62,8 @@ pub enum Input {
     Written(Result<(), String>),
     /// The local copy no longer gives back this entry, which it had synced.
     CopyDamaged(Place),
+    /// A checkpoint has been stored beside it.
+    Checkpointed(Checkpointed),
     /// The last request to the archive has ended. After an error, it may still take effect.
     Archive(Result<ArchiveReply, ArchiveError>),
     /// The application wants something, under a number of its choice.
@@ -88,6 +91,8 @@ pub enum Rule {
     GuardEdits,
     /// A group has a seat for each absent voter too.
     ListEverySeat,
+    /// But while the archive is down, one of an even number is left out if it is down too.
+    UnseatOne,
     /// While the voters change, a quorum needs most of the old and most of the new.
     JointVoters,
     /// A cold start takes what the edges' copies add to the archive.

@@ -140,15 +140,17 @@ impl Node {
         own.bore_out = self.clock.at(now).map_or(0, |_| round);
 
         let Proposal { agreed, entry } = &member.accepted;
+        let by_most = agreed.most_voters_value(|edge| leader.ack(edge).map_or(0, |it| it.round));
         let answered =
             agreed.quorum_value(|edge, seat| leader.seated(edge, seat).map_or(0, |it| it.round));
+        let answered = answered.min(by_most);
         if answered > leader.answered {
             (leader.answered, leader.answered_at, self.led_at) = (answered, now, Some(now));
         }
         let borne_out = agreed.quorum_value(|edge, seat| {
             leader.seated(edge, seat).map_or(0, |_| leader.followers[&edge].bore_out)
         });
-        leader.borne_out = leader.borne_out.max(borne_out);
+        leader.borne_out = leader.borne_out.max(borne_out.min(by_most));
         let awaits_entry = entry.is_some() && holds.head.slot + 1 == agreed.head.slot;
         if holds.head != agreed.head && !awaits_entry {
             leader.doubt("the history has an entry that the group lacks");

@@ -59,6 +59,7 @@ pub use crate::clock::Era;
 use crate::copy::Notes;
 pub use crate::copy::{CopyBytes, CopyWrite};
 use crate::history::chain::Chain;
+pub use crate::history::checkpoint::{Checkpoint, Checkpointed};
 use crate::history::memory::MemoryLimit;
 use crate::history::roster::Edge;
 
@@ -134,6 +135,7 @@ impl Node {
             Input::Written(outcome) => self.saver.finish(outcome, host.now()),
             Input::CopyDamaged(entry) if self.chain.contains(entry) => self.saver.mend(entry.slot),
             Input::CopyDamaged(_) => {}
+            Input::Checkpointed(stored) => self.chain.note_checkpoint(stored),
             Input::Archive(reply) => self.hear_archive(reply.map(|reply| reply.0), host),
             Input::Call(number, call) => self.begin_call(number, call, host.now()),
             Input::DiskRoom(bytes) => self.room.disk = bytes,

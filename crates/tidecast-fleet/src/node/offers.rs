@@ -20,8 +20,8 @@ impl Node {
         let earlier = self.calls.offer.take().filter(goes_on);
         let mut offer = earlier.unwrap_or_else(|| Offer::of(self.chain.clone()));
         if offer.chain.contains(after) {
-            let mut lacking = entries.iter().skip((offer.chain.head().slot - after.slot) as usize);
-            _ = lacking.try_for_each(|entry| offer.chain.push(entry.clone()));
+            let lacking = entries.iter().skip((offer.chain.head().slot - after.slot) as usize);
+            _ = offer.chain.extend(lacking.cloned());
         }
         self.keep_orphans_of(offer);
     }

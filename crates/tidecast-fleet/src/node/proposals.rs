@@ -47,7 +47,7 @@ impl Node {
             false => self.confirmable(host),
         };
         let seats = self.next_seats(host);
-        if seats.as_ref().is_some_and(|all| all.iter().all(|it| !it.contains_key(&self.id))) {
+        if seats.as_ref().is_some_and(|(all, _)| all.iter().all(|it| !it.contains_key(&self.id))) {
             self.hand_over(host);
             return false;
         }
@@ -72,7 +72,7 @@ impl Node {
         next.confirmed = confirmed.max(last.confirmed);
         next.serves = serves;
         next.withheld.take_if(|first| opens && Some(*first) == last.withheld);
-        next.seats = seats.unwrap_or(next.seats);
+        (next.seats, next.unseated) = seats.unwrap_or((next.seats, next.unseated));
         // It is sealed once, so that any leader writes the same bytes to the archive.
         let appendix = Appendix {
             made_at: host.time_of_day().map(|time| time.as_millis() as u64),
@@ -115,6 +115,10 @@ impl Node {
                 let seen = seen.map_or(0, |seen| seen.slot);
                 let began = Since { slot: seen, time: request.stamp.began };
                 let embargo = request.edit.embargo();
+                if request.is_orphan {
+                    // A lost map is compared with the one that this entry has made so far.
+                    state.settle_map(None);
+                }
                 let indexes = request.intent.indexes.clone();
                 // A move later in the same entry must know their products.
                 state.note_indexes(&indexes);
@@ -206,6 +210,7 @@ fn bulk(state: &State, verdicts: &[Verdict], indexes: &[Bytes]) -> u64 {
     let bytes = verdicts.iter().map(|verdict| match verdict {
         Verdict::Made(edit @ (Edit::Revoke(_) | Edit::Unrevoke(_))) => state.stored_bytes(edit),
         Verdict::Made(Edit::SetNetwork(map)) => codec::encode(map).len(),
+        Verdict::Made(Edit::ChangeNetwork(change)) => change.bytes(),
         _ => 0,
     });
     bytes.chain(indexes.iter().map(Bytes::len)).sum::<usize>() as u64

@@ -6,6 +6,9 @@
 //! confirmed, and the group drops the old seats. So a cold start's quorum always meets the group's.
 //!
 //! Until the first step is done, the entry "old" can call the change off. The group then never seats the new set.
+//!
+//! No cold start is possible while the archive is down, so the group must then last. If the voters are an even number,
+//! it leaves one that is down unseated. Half of the voters are then a quorum, and that still meets a cold start's.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -19,6 +22,7 @@ use super::host::{Host, Rule};
 use super::message::Ack;
 use super::state::Node;
 use crate::clock::NOTICE_JUMP;
+use crate::format::Format;
 use crate::history::entry::Body;
 use crate::history::roster::{Members, Voters};
 
@@ -31,7 +35,9 @@ const DEAD_AFTER: Duration = Duration::from_secs(20);
 
 impl Node {
     /// The next step from the group's seats towards those of the confirmed voters' present incarnations.
-    pub(super) fn next_seats(&self, host: &dyn Host) -> Option<Vec<Seats>> {
+    ///
+    /// It comes with the voter that those leave out, if any.
+    pub(super) fn next_seats(&self, host: &dyn Host) -> Option<(Vec<Seats>, Option<EdgeId>)> {
         let member = self.member.as_ref()?;
         let present = &member.applied.seats;
         let voters = match member.applied.confirmed >= member.group.slot {
@@ -45,12 +51,33 @@ impl Node {
             let held = || present.iter().rev().find_map(|seats| *seats.get(&edge)?);
             self.up_to_date(edge, host.now()).map(|ack| ack.incarnation).or_else(held)
         };
-        let wanted = seating(voters, holder, host);
+        let (mut wanted, unseated) = (seating(voters, holder, host), self.to_unseat(voters, host));
+        unseated.iter().for_each(|edge| _ = wanted[0].remove(edge));
         if wanted == *present {
             return None;
         }
         let added = Vec::from_iter(wanted.iter().filter(|it| !present.contains(it)).cloned());
-        Some(if added.is_empty() { wanted } else { [present.clone(), added].concat() })
+        let next = if added.is_empty() { wanted } else { [present.clone(), added].concat() };
+        Some((next, unseated))
+    }
+
+    fn to_unseat(&self, voters: &Voters, host: &dyn Host) -> Option<EdgeId> {
+        let (member, leader, now) = (self.member.as_ref()?, self.leader.as_ref()?, host.now());
+        // A leader of 0.6 would serve with half of the voters.
+        let is_allowed = self.format() >= Format::V0_7 && !host.breaks(Rule::UnseatOne);
+        if !is_allowed || voters.old.is_some() || voters.new.len() % 2 == 1 {
+            return None;
+        }
+        let (archive, is_up) = (&self.archive, |edge| self.up_to_date(edge, now).is_some());
+        let is_back = archive.fault().is_none() && archive.answered_at >= Some(leader.elected);
+        let is_down = archive.any_fault().is_some()
+            || archive.pending.is_some() && now - archive.asked_at > DOWN_AFTER;
+        let stays = |edge: &EdgeId| {
+            let can_return = is_up(*edge) || is_back && !is_down && voters.is_quorum(is_up);
+            voters.contains(*edge) && !can_return
+        };
+        let is_gone = |edge: &EdgeId| is_down && leader.silence(*edge, now) > DOWN_AFTER;
+        member.applied.unseated.filter(stays).or_else(|| voters.new.iter().copied().find(is_gone))
     }
 
     pub(super) fn next_change_of_members(&self, host: &dyn Host) -> Option<Body> {

@@ -18,6 +18,7 @@ use crate::archive::{ArchiveError, Relocation};
 use crate::clock::{Anchor, Era};
 use crate::error::edge_list;
 use crate::history::chain::Chain;
+use crate::history::checkpoint::Checkpoint;
 use crate::history::roster::MAX_VOTERS;
 use crate::history::state::State;
 use crate::status::FleetStatus;
@@ -85,6 +86,19 @@ impl Node {
     /// The state after the last entry that it knows to be confirmed.
     pub fn confirmed(&self) -> &State {
         self.served.confirmed()
+    }
+
+    /// A checkpoint of what is both confirmed and synced, unless its last entry is only one of these.
+    pub fn checkpoint(&self) -> Option<Checkpoint> {
+        let confirmed = self.confirmed();
+        let is_kept = self.chain.contains(confirmed.head)
+            && (1..=self.saver.synced()).contains(&confirmed.head.slot);
+        is_kept.then(|| self.chain.checkpoint_at(confirmed))
+    }
+
+    /// The same, if a start would have much to replay without it.
+    pub(crate) fn due_checkpoint(&self) -> Option<Checkpoint> {
+        self.chain.is_due_a_checkpoint(self.confirmed().head.slot).then(|| self.checkpoint())?
     }
 
     /// Whether it has lost changes that it has yet to see decided again.

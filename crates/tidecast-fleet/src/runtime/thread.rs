@@ -111,6 +111,7 @@ fn start(
     let running = Running { events, catalogue, view, mesh };
     tokio::spawn(upkeep::announce_addresses(running.clone(), config.clone()));
     tokio::spawn(upkeep::check_copy(running.clone(), config.data_dir.as_path().into()));
+    tokio::spawn(upkeep::keep_checkpoint(running.clone(), config.data_dir.as_path().into()));
     Ok((running, inbox))
 }
 

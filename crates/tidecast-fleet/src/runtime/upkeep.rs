@@ -6,10 +6,10 @@ use std::time::Duration;
 
 use tidecast_trust::{EdgeConfig, Peer};
 use tokio::task::spawn_blocking;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use super::handle::{Event, Running, View};
-use crate::copy::first_damaged;
+use crate::copy::{first_damaged, store_checkpoint};
 use crate::history::edit::Edit;
 use crate::history::entry::{Place, Stamp};
 use crate::node::{Call, Input, Node};
@@ -18,6 +18,8 @@ use crate::transport::datagram::Clocks;
 const LOOK_EVERY: Duration = Duration::from_millis(250);
 /// The local copy is read back this often, and a second later for each megabyte that it has.
 const READ_BACK_EVERY: Duration = Duration::from_secs(2);
+/// After a checkpoint, the next waits so many times as long as it took, so that they take little of a core.
+const REST_AFTER_CHECKPOINT: u32 = 20;
 
 /// Keeps the history's addresses for this edge as its config has them, if consoles are to find it elsewhere.
 pub async fn announce_addresses(running: Running, config: EdgeConfig) -> Option<()> {
@@ -63,5 +65,19 @@ pub async fn check_copy(running: Running, folder: Arc<Path>) -> Option<()> {
         if let Some(entry) = spawn_blocking(move || first_damaged(&folder, &synced)).await.ok()? {
             running.events.send(Event::Input(Input::CopyDamaged(entry))).await.ok()?;
         }
+    }
+}
+
+/// Stores a checkpoint whenever one is due. No entry's write waits for that.
+pub async fn keep_checkpoint(running: Running, folder: Arc<Path>) -> Option<()> {
+    loop {
+        sleep(LOOK_EVERY).await;
+        let Some(checkpoint) = running.inspect(Node::due_checkpoint).await.ok()? else { continue };
+        let (began, folder) = (Instant::now(), folder.clone());
+        match spawn_blocking(move || store_checkpoint(&folder, &checkpoint)).await.ok()? {
+            Some(it) => running.events.send(Event::Input(Input::Checkpointed(it))).await.ok()?,
+            None => sleep(READ_BACK_EVERY).await,
+        }
+        sleep(began.elapsed() * REST_AFTER_CHECKPOINT).await;
     }
 }

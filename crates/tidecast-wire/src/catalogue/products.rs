@@ -5,13 +5,14 @@
 
 use immutable_chunkmap::map::MapS;
 use immutable_chunkmap::set::SetS;
+use serde::{Deserialize, Serialize};
 
 use super::{Branch, Catalogue};
 use crate::ids::{Name, ObjectId};
 use crate::product::{Lineage, Product};
 
 /// It follows from the history's edits and from the indexes that the history keeps.
-#[derive(Clone, Debug, Default, PartialEq)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Products {
     /// By the hash of the index.
     stated: MapS<ObjectId, Product>,

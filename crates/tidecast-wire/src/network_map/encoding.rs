@@ -14,15 +14,11 @@ use minicbor::bytes::{ByteSlice, ByteVec};
 use minicbor::encode::{self, Write};
 use minicbor::{Decode, Decoder, Encode, Encoder};
 
-use super::{Description, LOWER_EFFORT_DSCP, Link, LinkIndex, NetworkMap, Prefix, Relay, Repeater};
-use crate::ids::Name;
+use super::{Description, LOWER_EFFORT_DSCP, Link, MapHash, NetworkMap, Prefix, Relay, Repeater};
 
 const VERSION: u8 = 1;
 const WITH_RELAYS: u8 = 2;
 const WITH_REPEATERS: u8 = 3;
-
-type Row = (Name, Option<LinkIndex>, u64, Forwarding, Vec<ByteVec>);
-type Encoded = (u8, u64, u64, Vec<Row>);
 
 /// What a link does with channels: `false` or `true` for whether it forwards them, or else the code
 /// point of the lower-effort class in which it does.
@@ -54,60 +50,92 @@ impl<C> Decode<'_, C> for Forwarding {
     }
 }
 
-pub(super) fn digest(description: &Description, repeaters: &[Repeater]) -> u32 {
-    let mut bytes = encode(description);
-    for repeater in repeaters {
-        minicbor::encode(repeater, &mut bytes).expect("a vector takes any value");
+impl<C> Encode<C> for Link {
+    fn encode<W: Write>(
+        &self,
+        to: &mut Encoder<W>,
+        _: &mut C,
+    ) -> Result<(), encode::Error<W::Error>> {
+        let forwarding = match self.lower_effort {
+            true => Forwarding::LowerEffort,
+            false => Forwarding::Plain(self.multicast),
+        };
+        to.array(5)?.encode(&self.name)?.encode(self.parent)?.u64(self.rate_bps)?;
+        to.encode(forwarding)?.array(self.prefixes.len() as u64)?;
+        for prefix in &self.prefixes {
+            let mut bytes = [prefix.prefix_len(); 17];
+            let address: &[u8] = match prefix.addr() {
+                IpAddr::V4(address) => &address.octets(),
+                IpAddr::V6(address) => &address.octets(),
+            };
+            bytes[..address.len()].copy_from_slice(address);
+            to.bytes(&bytes[..=address.len()])?;
+        }
+        Ok(())
     }
-    let [a, b, c, d, ..] = *blake3::hash(&bytes).as_bytes();
-    u32::from_le_bytes([a, b, c, d])
 }
 
-fn encode(description: &Description) -> Vec<u8> {
-    let prefix = |prefix: &Prefix| match prefix.addr() {
-        IpAddr::V4(address) => [&address.octets()[..], &[prefix.prefix_len()]].concat().into(),
-        IpAddr::V6(address) => [&address.octets()[..], &[prefix.prefix_len()]].concat().into(),
-    };
-    let row = |link: &Link| {
-        let prefixes = link.prefixes.iter().map(prefix).collect();
-        let forwarding = if link.lower_effort {
-            Forwarding::LowerEffort
-        } else {
-            Forwarding::Plain(link.multicast)
+impl<C> Decode<'_, C> for Link {
+    fn decode(from: &mut Decoder<'_>, _: &mut C) -> Result<Self, minicbor::decode::Error> {
+        let (name, parent, rate_bps, forwarding, prefixes): (_, _, _, Forwarding, Vec<&ByteSlice>) =
+            from.decode()?;
+        let prefix = |bytes: &ByteSlice| {
+            let (length, address) = bytes.split_last()?;
+            let v4 = <[u8; 4]>::try_from(address).map(IpAddr::from);
+            let address = v4.or_else(|_| <[u8; 16]>::try_from(address).map(IpAddr::from)).ok()?;
+            Prefix::new(address, *length).ok()
         };
-        (link.name.clone(), link.parent, link.rate_bps, forwarding, prefixes)
-    };
-    let Description { slowest_line_bps, fastest_line_bps, links } = description;
-    let rows = links.iter().map(row).collect();
-    let encoded: Encoded = (VERSION, *slowest_line_bps, *fastest_line_bps, rows);
-    minicbor::to_vec(encoded).expect("a vector takes any value")
+        let mut link = Self {
+            name,
+            parent,
+            rate_bps,
+            prefixes: Vec::with_capacity(prefixes.len()),
+            multicast: forwarding != Forwarding::Plain(false),
+            lower_effort: forwarding == Forwarding::LowerEffort,
+        };
+        for bytes in prefixes {
+            link.prefixes.push(prefix(bytes).ok_or(minicbor::decode::Error::message("no prefix"))?);
+        }
+        Ok(link)
+    }
+}
+
+pub(super) fn hasher(description: &Description) -> blake3::Hasher {
+    let mut hasher = blake3::Hasher::new();
+    hasher.update(&encode(description));
+    hasher
+}
+
+/// A map's digest, which leaves out its relays, and its hash. The `hasher` has taken in its links.
+pub(super) fn hashes(
+    mut hasher: blake3::Hasher,
+    relays: &[Relay],
+    repeaters: &[Repeater],
+) -> (u32, MapHash) {
+    repeaters.iter().for_each(|repeater| _ = hasher.update(&to_vec(repeater)));
+    let links = hasher.finalize();
+    let [a, b, c, d, ..] = *links.as_bytes();
+    let all = blake3::keyed_hash(links.as_bytes(), &to_vec(relays));
+    (u32::from_le_bytes([a, b, c, d]), MapHash(all.into()))
+}
+
+pub(super) fn to_vec(value: impl Encode<()>) -> Vec<u8> {
+    minicbor::to_vec(value).expect("a vector takes any value")
+}
+
+fn encode(Description { slowest_line_bps, fastest_line_bps, links }: &Description) -> Vec<u8> {
+    to_vec((VERSION, slowest_line_bps, fastest_line_bps, links))
 }
 
 fn decode(bytes: &[u8]) -> Option<Description> {
-    let prefix = |bytes: &ByteVec| {
-        let (length, address) = bytes.split_last()?;
-        let v4 = <[u8; 4]>::try_from(address).map(IpAddr::from);
-        let address = v4.or_else(|_| <[u8; 16]>::try_from(address).map(IpAddr::from)).ok()?;
-        Prefix::new(address, *length).ok()
-    };
-    let link = |(name, parent, rate_bps, forwarding, prefixes): Row| {
-        let prefixes = prefixes.iter().map(prefix).collect::<Option<_>>()?;
-        let multicast = forwarding != Forwarding::Plain(false);
-        let lower_effort = forwarding == Forwarding::LowerEffort;
-        Some(Link { name, parent, rate_bps, prefixes, multicast, lower_effort })
-    };
-    let Ok((VERSION, slowest_line_bps, fastest_line_bps, rows)) =
-        minicbor::decode::<Encoded>(bytes)
-    else {
-        return None;
-    };
-    let links = rows.into_iter().map(link).collect::<Option<_>>()?;
-    Some(Description { slowest_line_bps, fastest_line_bps, links })
+    let (version, slowest_line_bps, fastest_line_bps, links): (u8, _, _, _) =
+        minicbor::decode(bytes).ok()?;
+    (version == VERSION).then_some(Description { slowest_line_bps, fastest_line_bps, links })
 }
 
 impl From<NetworkMap> for Bytes {
     fn from(map: NetworkMap) -> Self {
-        let links = encode(&map.description);
+        let links = encode(map.description());
         let encoded = match (map.relays(), &map.repeaters[..]) {
             ([], []) => Ok(links),
             (relays, []) => minicbor::to_vec((WITH_RELAYS, ByteVec::from(links), relays)),
@@ -149,7 +177,7 @@ mod tests {
     use super::*;
     use crate::network_map::relays::MAX_CACHES;
     use crate::network_map::{
-        MAX_LINK_NAME, MAX_LINKS, MAX_MAP_BYTES, MAX_PREFIXES, MAX_RELAYS, MAX_REPEATERS,
+        LinkIndex, MAX_LINK_NAME, MAX_LINKS, MAX_MAP_BYTES, MAX_PREFIXES, MAX_RELAYS, MAX_REPEATERS,
     };
 
     #[test]
@@ -188,7 +216,7 @@ mod tests {
         let bytes = Bytes::from(map.clone());
         assert!(NetworkMap::try_from(bytes) == Ok(map.clone()));
 
-        let mut description = map.description.clone();
+        let mut description = map.description().clone();
         description.links.iter_mut().for_each(|link| link.multicast = true);
         let repeater = |index| (MAX_LINKS as LinkIndex - 1, relay(index).ipv6_address.unwrap());
         let map = NetworkMap::try_from(description).unwrap().with_relays(map.relays().to_vec());

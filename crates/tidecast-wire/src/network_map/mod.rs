@@ -3,17 +3,27 @@
 //! A *link* is shared by many homes, and a *line* serves one. The links form a tree, whose root is
 //! the link that everything from the edges crosses.
 
+mod change;
 mod encoding;
+mod feed;
+mod prefix_table;
 mod relays;
 mod repeaters;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
+use std::fmt;
 use std::net::{IpAddr, SocketAddr};
 use std::ops::Range;
+use std::sync::Arc;
 
 pub use ipnet::IpNet as Prefix;
 use serde::{Deserialize, Serialize};
 
+pub use self::change::MapChange;
+pub use self::feed::{
+    AddressLines, AddressTable, Addresses, Conflict, Feed, MAX_FED_PREFIXES, MAX_TABLE_BYTES,
+};
+use self::prefix_table::{PrefixTable, Unsorted, check_prefix};
 use self::relays::Relays;
 pub use self::relays::{MAX_RELAYS, Relay};
 pub use self::repeaters::{MAX_REPEATERS, Repeater};
@@ -37,19 +47,30 @@ pub const LOWER_EFFORT_DSCP: u8 = 1;
 pub type LinkIndex = u32;
 
 /// A checked tree of links, and the addresses below each.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 #[serde(try_from = "bytes::Bytes", into = "bytes::Bytes")]
 pub struct NetworkMap {
-    description: Description,
-    digest: u32,
-    root: LinkIndex,
-    has_lower_effort: bool,
-    by_prefix: BTreeMap<Prefix, LinkIndex>,
-    prefix_lengths: BTreeSet<u8>,
+    tree: Arc<Tree>,
     relays: Relays,
     /// In order.
     repeaters: Vec<Repeater>,
+    digest: u32,
+    hash: MapHash,
 }
+
+/// The part of a map that can be large, which maps with other relays or repeaters share.
+struct Tree {
+    description: Description,
+    /// It has taken in the description.
+    hasher: blake3::Hasher,
+    root: LinkIndex,
+    has_lower_effort: bool,
+    by_prefix: PrefixTable,
+}
+
+/// The hash of all that a map says, in the order in which it says it.
+#[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MapHash([u8; 32]);
 
 /// A map before it is checked.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -132,7 +153,7 @@ impl NetworkMap {
 
     /// What the map was made from.
     pub fn description(&self) -> &Description {
-        &self.description
+        &self.tree.description
     }
 
     /// A short hash, by which edges check that they speak of the same links.
@@ -140,32 +161,34 @@ impl NetworkMap {
         self.digest
     }
 
+    /// Two maps are equal exactly when these are.
+    pub fn hash(&self) -> MapHash {
+        self.hash
+    }
+
     /// Whether any link carries channels in a lower-effort class.
     pub fn has_lower_effort(&self) -> bool {
-        self.has_lower_effort
+        self.tree.has_lower_effort
     }
 
     /// How many prefixes its links have.
     pub fn prefixes(&self) -> usize {
-        self.by_prefix.len()
+        self.tree.by_prefix.len()
     }
 
     /// The index of every link.
     pub fn indices(&self) -> Range<LinkIndex> {
-        0..self.description.links.len() as LinkIndex
+        0..self.tree.description.links.len() as LinkIndex
     }
 
     /// One of its links.
     pub fn link(&self, index: LinkIndex) -> &Link {
-        &self.description.links[index as usize]
+        &self.tree.description.links[index as usize]
     }
 
     /// The link with the longest prefix that holds `address`, or the root if there is none.
     pub fn link_of(&self, address: IpAddr) -> LinkIndex {
-        let address = address.to_canonical();
-        let lengths = self.prefix_lengths.iter().rev();
-        let mut prefixes = lengths.filter_map(|length| Prefix::new(address, *length).ok());
-        *prefixes.find_map(|prefix| self.by_prefix.get(&prefix.trunc())).unwrap_or(&self.root)
+        self.longest_match(address).1
     }
 
     /// A link and every link above it, the root last.
@@ -176,7 +199,7 @@ impl NetworkMap {
     /// The links that the map puts consoles on: those with prefixes, or else the root.
     pub fn access_links(&self) -> impl Iterator<Item = LinkIndex> + '_ {
         let listed = self.indices().filter(|index| !self.link(*index).prefixes.is_empty());
-        listed.chain(self.by_prefix.is_empty().then_some(self.root))
+        listed.chain((self.prefixes() == 0).then_some(self.tree.root))
     }
 
     /// What a title's channels are planned for: `base`, with this map's lines, and for its links
@@ -184,9 +207,9 @@ impl NetworkMap {
     pub fn provider(&self, base: Provider) -> Provider {
         let paths = self.access_links().map(|index| self.path_rate_bps(index));
         let mut provider = base;
-        provider.slowest_line_bps = self.description.slowest_line_bps;
-        provider.fastest_line_bps = self.description.fastest_line_bps;
-        provider.backbone_bps = self.link(self.root).rate_bps;
+        provider.slowest_line_bps = self.tree.description.slowest_line_bps;
+        provider.fastest_line_bps = self.tree.description.fastest_line_bps;
+        provider.backbone_bps = self.link(self.tree.root).rate_bps;
         provider.narrowest_link_bps = paths.fold(0, u64::max);
         provider
     }
@@ -194,6 +217,60 @@ impl NetworkMap {
     /// The rate of the slowest link between the edges and the far end of this one.
     pub fn path_rate_bps(&self, from: LinkIndex) -> u64 {
         self.path(from).map(|index| self.link(index).rate_bps).fold(u64::MAX, u64::min)
+    }
+
+    /// This map, with no link faster than the one of its name in `other`. It is `None` if that lowers no rate.
+    pub fn with_rates_limited_by(&self, other: &Self) -> Option<Self> {
+        let mut by_name = None;
+        let mut lower_rate = |index: LinkIndex| {
+            let (own, theirs) = (self.link(index), &other.description().links);
+            let in_place = theirs.get(index as usize).filter(|it| it.name == own.name);
+            let same = in_place.or_else(|| {
+                let all = || HashMap::<_, _>::from_iter(theirs.iter().map(|it| (&it.name, it)));
+                by_name.get_or_insert_with(all).get(&own.name).copied()
+            })?;
+            (same.rate_bps < own.rate_bps).then_some((index, same.rate_bps))
+        };
+        let lowered = Vec::from_iter(self.indices().filter_map(&mut lower_rate));
+        lowered.first()?;
+        let mut description = self.description().clone();
+        for (index, rate_bps) in lowered {
+            description.links[index as usize].rate_bps = rate_bps;
+        }
+        let (hasher, by_prefix) = (encoding::hasher(&description), self.tree.by_prefix.clone());
+        let tree = Tree { description, hasher, by_prefix, ..*self.tree };
+        Some(Self::of(tree.into(), self.relays.clone(), self.repeaters.clone()))
+    }
+
+    fn of(tree: Arc<Tree>, relays: Relays, repeaters: Vec<Repeater>) -> Self {
+        let (digest, hash) = encoding::hashes(tree.hasher.clone(), &relays.all, &repeaters);
+        Self { tree, relays, repeaters, digest, hash }
+    }
+
+    /// The length of the longest prefix that holds an address, and its link. The root has every address.
+    fn longest_match(&self, address: IpAddr) -> (u8, LinkIndex) {
+        self.tree.by_prefix.matches(address).next().unwrap_or((0, self.tree.root))
+    }
+}
+
+impl PartialEq for NetworkMap {
+    fn eq(&self, other: &Self) -> bool {
+        self.hash == other.hash
+    }
+}
+
+impl Eq for NetworkMap {}
+
+impl fmt::Debug for NetworkMap {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let mut fields = f.debug_tuple("NetworkMap");
+        fields.field(self.description()).field(&self.relays()).field(&self.repeaters).finish()
+    }
+}
+
+impl fmt::Debug for MapHash {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&hex::encode(&self.0[..4]))
     }
 }
 
@@ -208,17 +285,14 @@ impl TryFrom<Description> for NetworkMap {
         check_links(&description.links)?;
         let root = find_root(&description.links)?;
         let by_prefix = index_prefixes(&description.links)?;
-        let prefix_lengths = by_prefix.keys().map(Prefix::prefix_len).collect();
-        Ok(Self {
-            digest: encoding::digest(&description, &[]),
+        let tree = Tree {
+            hasher: encoding::hasher(&description),
             has_lower_effort: description.links.iter().any(|link| link.lower_effort),
             description,
             root,
             by_prefix,
-            prefix_lengths,
-            relays: Relays::default(),
-            repeaters: Vec::new(),
-        })
+        };
+        Ok(Self::of(tree.into(), Relays::default(), Vec::new()))
     }
 }
 
@@ -234,7 +308,7 @@ fn check_links(links: &[Link]) -> Result<(), MapError> {
     if links.len() > MAX_LINKS {
         return fault(Part::Name(MAX_LINKS), format!("a map has at most {MAX_LINKS} links"));
     }
-    let mut names = BTreeSet::new();
+    let mut names = HashSet::with_capacity(links.len());
     for (place, link @ Link { name, parent, rate_bps, .. }) in links.iter().enumerate() {
         if name.as_str().len() > MAX_LINK_NAME {
             let cause = format!("a link's name takes at most {MAX_LINK_NAME} bytes");
@@ -262,9 +336,9 @@ fn find_root(links: &[Link]) -> Result<LinkIndex, MapError> {
     let mut root = None;
     for (place, Link { name, parent, .. }) in links.iter().enumerate() {
         let above = std::iter::successors(*parent, |index| links[*index as usize].parent);
-        let above: Vec<_> = above.take(MAX_DEPTH).collect();
-        if above.len() == MAX_DEPTH {
-            let cause = if above.iter().collect::<BTreeSet<_>>().len() < MAX_DEPTH {
+        let above = above.take(MAX_DEPTH);
+        if above.clone().count() == MAX_DEPTH {
+            let cause = if BTreeSet::from_iter(above).len() < MAX_DEPTH {
                 format!("the parents of \"{name}\" go round in a circle")
             } else {
                 format!("\"{name}\" is more than {MAX_DEPTH} links from the edges")
@@ -280,26 +354,22 @@ fn find_root(links: &[Link]) -> Result<LinkIndex, MapError> {
     root.map_or(fault(Part::Links, "a map needs one link at least"), |root| Ok(root as LinkIndex))
 }
 
-fn index_prefixes(links: &[Link]) -> Result<BTreeMap<Prefix, LinkIndex>, MapError> {
-    let mut by_prefix = BTreeMap::new();
+fn index_prefixes(links: &[Link]) -> Result<PrefixTable, MapError> {
+    let (mut all, mut room) = (Unsorted::default(), 0..MAX_PREFIXES);
     for (index, link) in (0..).zip(links) {
-        for (place, prefix) in link.prefixes.iter().enumerate() {
-            let part = Part::Prefix(index as usize, place);
-            let network = prefix.trunc();
-            if *prefix != network {
-                return fault(part, format!("{prefix} has host bits set: is {network} meant?"));
-            }
-            if prefix.addr().to_canonical() != prefix.addr() {
-                return fault(part, format!("{prefix} holds IPv4 addresses: write it as IPv4"));
-            }
-            if let Some(other) = by_prefix.insert(*prefix, index) {
-                let other = &links[other as usize].name;
-                return fault(part, format!("{prefix} is already below \"{other}\""));
-            }
-            if by_prefix.len() > MAX_PREFIXES {
+        for (place, prefix) in (0..).zip(&link.prefixes) {
+            let part = Part::Prefix(index as usize, place as usize);
+            check_prefix(*prefix).or_else(|cause| fault(part, cause))?;
+            if room.next().is_none() {
                 return fault(part, format!("a map has at most {MAX_PREFIXES} prefixes"));
             }
+            all.add(*prefix, index, (index, place));
         }
     }
-    Ok(by_prefix)
+    let mut repeats = Vec::<((u32, u32), _, _)>::new();
+    let table = all.sorted(|prefix, first, again| repeats.push((again.place, prefix, first.value)));
+    let Some(((index, place), prefix, other)) = repeats.into_iter().min() else { return Ok(table) };
+    let other = &links[other as usize].name;
+    let part = Part::Prefix(index as usize, place as usize);
+    fault(part, format!("{prefix} is already below \"{other}\""))
 }

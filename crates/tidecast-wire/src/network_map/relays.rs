@@ -5,7 +5,9 @@ use std::net::SocketAddr;
 
 use minicbor::{Decode, Encode};
 
-use super::{LinkIndex, MAX_LINK_NAME, MapError, NetworkMap, Part, fault, is_unreachable};
+use super::{
+    LinkIndex, MAX_LINK_NAME, MapChange, MapError, NetworkMap, Part, fault, is_unreachable,
+};
 use crate::ids::{ConsoleId, Name};
 use crate::relay::RelayKey;
 
@@ -110,7 +112,7 @@ impl NetworkMap {
             };
             return fault(Part::Relay(place), cause);
         }
-        Ok(Self { relays: Relays { all, ..relays }, ..self })
+        Ok(Self::of(self.tree, Relays { all, ..relays }, self.repeaters))
     }
 
     /// Its relays.
@@ -121,8 +123,23 @@ impl NetworkMap {
     /// This map, with no relay or cache that may hold a title which `other` keeps from it. It is `None` if
     /// that takes nothing away.
     pub fn with_relays_limited_by(&self, other: &Self) -> Option<Self> {
+        self.with_relays_within(|key| other.relay_or_cache(key))
+    }
+
+    /// The same for the relays that a change drops or alters. It may be a change of another map.
+    pub fn with_bans_of(&self, change: &MapChange) -> Option<Self> {
+        let changed = change.relays();
+        self.with_relays_within(|key| {
+            changed.get(&key).map_or(self.relay_or_cache(key), Option::as_ref)
+        })
+    }
+
+    fn with_relays_within<'a>(
+        &self,
+        limit: impl Fn(RelayKey) -> Option<&'a Relay>,
+    ) -> Option<Self> {
         let limited = |relay: &Relay| {
-            let theirs = other.relay_or_cache(relay.key)?;
+            let theirs = limit(relay.key)?;
             let title_prefix = match (&relay.title_prefix, &theirs.title_prefix) {
                 (own, None) => own,
                 (Some(own), _) if theirs.may_hold(own) => &relay.title_prefix,

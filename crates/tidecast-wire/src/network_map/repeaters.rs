@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use super::{LinkIndex, MapError, NetworkMap, Part, encoding, fault, is_unreachable};
+use super::{LinkIndex, MapError, NetworkMap, Part, fault, is_unreachable};
 
 /// The most repeaters in a map, counting one that is at several links once for each.
 pub const MAX_REPEATERS: usize = 4096;
@@ -32,7 +32,7 @@ impl NetworkMap {
         }
         repeaters.sort();
         repeaters.dedup();
-        Ok(Self { digest: encoding::digest(&self.description, &repeaters), repeaters, ..self })
+        Ok(Self::of(self.tree, self.relays, repeaters))
     }
 
     /// Its repeaters, in order of their links.

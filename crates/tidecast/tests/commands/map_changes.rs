@@ -1,6 +1,6 @@
 use std::fs;
 
-use crate::harness::Workdir;
+use crate::harness::{Workdir, wait_for};
 
 const ROOT: &str = "[[link]]\nname = 'backbone'\nrate = '10Gbit'\n";
 
@@ -42,4 +42,32 @@ This was a dry run, so nothing has changed.
 "#
     );
     assert_eq!((entries(), work.run("network show --fleet fleet")), before);
+}
+
+#[test]
+fn a_large_map_is_stored_once_and_checkpoints_change_nothing_however_they_are_harmed() {
+    let (work, mut up) = Workdir::with_fleet();
+    let set = |first: usize| {
+        let homes = |nth| link(&format!("pon-{nth}"), "2Gbit", &format!("'2001:db8:{nth:x}::/48'"));
+        let links = String::from_iter((first..3000).map(homes));
+        fs::write(work.path("map.toml"), links + ROOT).unwrap();
+        work.run("network set --fleet fleet map.toml");
+        fs::metadata(work.path("fleet/history")).unwrap().len()
+    };
+    let sizes = [3, 2, 2, 0].map(set);
+    assert!(sizes[0] > 100_000 && sizes[3] - sizes[0] < 5000, "{sizes:?}");
+
+    let folders = ["fleet", "fleet/edge-0/data", "fleet/edge-1/data", "fleet/edge-2/data"];
+    let files = folders.map(|folder| work.path(folder).join("history-checkpoint"));
+    let shown = work.run("network show --fleet fleet");
+    for is_harmed in [false, true] {
+        wait_for("the checkpoints", || files.iter().all(|file| file.exists()));
+        if is_harmed {
+            files.iter().for_each(|file| fs::write(file, "damaged").unwrap());
+        }
+        up = work.restart(up);
+        assert_eq!(work.run("network show --fleet fleet"), shown);
+    }
+    work.status();
+    wait_for("new ones", || files.iter().all(|file| fs::metadata(file).unwrap().len() > 100_000));
 }

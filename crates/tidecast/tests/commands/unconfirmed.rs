@@ -119,3 +119,22 @@ fn the_list_of_branches_has_all_of_a_move_or_none_of_it() {
     end_outage(&work);
     assert!(list().ends_with(" game-2\n"));
 }
+
+#[test]
+fn a_lower_rate_acts_in_an_outage_and_the_command_names_what_waits() {
+    let (work, _up) = Workdir::with_fleet();
+    let set = |rate: &str, more: &str| {
+        fs::write(work.path("map"), format!("[[link]]\nname = 'core'\nrate = '{rate}'\n{more}"))
+            .unwrap();
+        let mut running = work.start("network set --fleet fleet map");
+        (running.end().code(), running.printed(), work.run("network show --fleet fleet"))
+    };
+    assert_eq!(set("9Gbit", "").0, Some(0));
+    fs::rename(work.path("fleet.archive"), work.path("away")).unwrap();
+    let (code, said, shown) =
+        set("9Mbit", "[[link]]\nname = 'new'\nparent = 'core'\nrate = '1Gbit'");
+    assert!(code == Some(3) && said.contains("wait:\nAdd the link \"new\"\n"), "{said}");
+    assert!(shown.contains("9Mbit") && !shown.contains("new"), "{shown}");
+    let (_, said, shown) = set("9Gbit", "");
+    assert!(said.contains("the whole of this map") && shown.contains("9Gbit"), "{said}{shown}");
+}

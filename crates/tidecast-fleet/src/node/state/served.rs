@@ -8,6 +8,7 @@ use tidecast_wire::catalogue::Catalogue;
 use tidecast_wire::time::{FleetTime, Time};
 
 use crate::history::chain::Chain;
+use crate::history::maps::Lowered;
 use crate::history::state::State;
 use crate::node::agreed::Agreed;
 use crate::node::host::{Host, Rule};
@@ -17,6 +18,9 @@ pub struct Served {
     confirmed: State,
     /// The same, with the restrictions of the entries up to its `head`.
     restricted: State,
+    /// Its catalogue, with the rates that the latest map lowers.
+    in_effect: Arc<Catalogue>,
+    lowered: Lowered,
     /// Empty until the edge first catches up, since its chain may be from an old disk.
     shown: Arc<Catalogue>,
     /// The catalogue that `shown` adds the epochs to.
@@ -34,7 +38,7 @@ impl Served {
 
     /// What it shows once the edge has caught up, but for the epochs.
     pub fn in_effect(&self) -> &Arc<Catalogue> {
-        &self.restricted.catalogue
+        &self.in_effect
     }
 
     pub fn shown(&self) -> &Arc<Catalogue> {
@@ -53,7 +57,7 @@ impl Served {
         self.banned_at
     }
 
-    pub fn follow(&mut self, chain: &Chain, agreed: &Agreed, host: &dyn Host) {
+    pub fn follow(&mut self, chain: &mut Chain, agreed: &Agreed, host: &dyn Host) {
         if agreed.confirmed < chain.state().group.slot {
             return;
         }
@@ -61,8 +65,7 @@ impl Served {
             || !chain.contains(self.restricted.head)
         {
             let last_ban = self.confirmed.last_ban;
-            self.restricted = State::default();
-            self.confirmed = chain.state_at(agreed.confirmed, std::mem::take(&mut self.confirmed));
+            self.confirmed = chain.confirm(agreed.confirmed).clone();
             self.restricted = self.confirmed.clone();
             if self.confirmed.last_ban != last_ban {
                 self.banned_at = Some(host.now());
@@ -77,10 +80,11 @@ impl Served {
         if host.breaks(Rule::GrantsWait) {
             self.restricted = chain.state().clone();
         }
+        self.in_effect = self.lowered.catalogue(&self.restricted.catalogue, chain.state());
     }
 
     pub fn show(&mut self, agreed: &Agreed) {
-        let catalogue = &self.restricted.catalogue;
+        let catalogue = &self.in_effect;
         if !Arc::ptr_eq(catalogue, &self.shown_from) || self.shown.epochs != agreed.open_epochs() {
             let (epochs, exposed_epoch) = (agreed.open_epochs().to_vec(), agreed.expulsions.1);
             if let Some(last) = epochs.last() {

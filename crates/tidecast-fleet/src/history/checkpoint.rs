@@ -1,0 +1,146 @@
+//! A stored [`State`], which spares a start or a command the replay of all before it.
+//!
+//! It is only a cache. It is of confirmed entries, and it is used only beside the very bytes of those entries, and only
+//! by the version that made it, since another may make more of them. Without it, the entries are replayed.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use super::chain::Chain;
+use super::entry::Place;
+use super::memory::fits;
+use super::seal::Seal;
+use super::state::State;
+use crate::codec;
+
+/// What it is sealed under.
+const LABEL: &str = concat!("checkpoint of ", env!("CARGO_PKG_VERSION"));
+/// The next is due after so many entries.
+const DUE_AFTER_ENTRIES: u64 = 128;
+/// Or after so many bytes, if those are also an eighth of the last one's.
+const DUE_AFTER_BYTES: u64 = 64 << 10;
+/// Reading one takes up to so many times its size in memory.
+const MEMORY_TO_READ: u64 = 16;
+
+/// A checkpoint that has yet to be sealed, which takes long if the state is large.
+pub struct Checkpoint {
+    seal: Seal,
+    contents: Contents,
+    /// The size of the entries that it covers.
+    covers_bytes: u64,
+}
+
+/// What a chain knows of its last checkpoint.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Checkpointed {
+    /// The last entry that it covers.
+    pub(super) place: Place,
+    covers_bytes: u64,
+    own_bytes: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Contents {
+    /// The hash of its entries' hashes. The last entry vouches for the others only to a reader that opens them all.
+    entries: [u8; 32],
+    state: State,
+}
+
+impl Checkpoint {
+    /// Its bytes, and what to tell the chain once they are stored.
+    pub fn sealed(&self, nonce: [u8; 12]) -> (Bytes, Checkpointed) {
+        let sealed = self.seal.close(LABEL, &self.contents, nonce);
+        let (place, own_bytes) = (self.contents.state.head, sealed.len() as u64);
+        (sealed, Checkpointed { place, covers_bytes: self.covers_bytes, own_bytes })
+    }
+}
+
+impl Chain {
+    /// The last slot that its last checkpoint covers, or 0.
+    pub fn checkpointed(&self) -> u64 {
+        self.checkpointed.place.slot
+    }
+
+    /// The state must be one of this chain's, and confirmed.
+    pub(crate) fn checkpoint_at(&self, state: &State) -> Checkpoint {
+        assert!(self.contains(state.head) && state.map_changes.is_empty());
+        let entries = hash_of((1..=state.head.slot).filter_map(|slot| self.place(slot)));
+        Checkpoint {
+            seal: self.seal().clone(),
+            contents: Contents { entries, state: state.clone() },
+            covers_bytes: self.bytes_until(state.head.slot),
+        }
+    }
+
+    /// Whether a checkpoint at a slot would save enough replay to be worth its own cost.
+    pub(crate) fn is_due_a_checkpoint(&self, slot: u64) -> bool {
+        let Checkpointed { place, covers_bytes, own_bytes } = self.checkpointed;
+        let bytes = self.bytes_until(slot).saturating_sub(covers_bytes);
+        let is_due =
+            slot >= place.slot + DUE_AFTER_ENTRIES || bytes >= DUE_AFTER_BYTES.max(own_bytes / 8);
+        is_due && fits(self.memory, 2 * self.footprint())
+    }
+
+    pub(crate) fn note_checkpoint(&mut self, stored: Checkpointed) {
+        if self.contains(stored.place) {
+            self.checkpointed = stored;
+        }
+    }
+
+    /// Gives an empty chain the first of these entries, if the checkpoint is sound and is of them.
+    pub(crate) fn resume_from(&mut self, checkpoint: &[u8], entries: &[Bytes]) -> Option<()> {
+        let own_bytes = checkpoint.len() as u64;
+        fits(self.memory, MEMORY_TO_READ * own_bytes).then_some(())?;
+        let contents: Contents =
+            codec::decode(&self.seal().decrypt(LABEL, checkpoint).ok()?).ok()?;
+        let place = contents.state.head;
+        let covered = (1..).zip(entries.get(..place.slot as usize)?);
+        let covered = Vec::from_iter(covered.map(|(slot, it)| (Place::of(slot, it), it.clone())));
+        (hash_of(covered.iter().map(|it| it.0)) == contents.entries).then_some(())?;
+        self.resume(covered, contents.state);
+        self.checkpointed = Checkpointed { place, covers_bytes: self.bytes(), own_bytes };
+        Some(())
+    }
+
+    fn bytes_until(&self, slot: u64) -> u64 {
+        self.bytes() - self.after(slot).map(|sealed| sealed.len() as u64).sum::<u64>()
+    }
+}
+
+fn hash_of(places: impl Iterator<Item = Place>) -> [u8; 32] {
+    blake3::hash(&Vec::from_iter(places.flat_map(|place| place.hash))).into()
+}
+
+/// A catalogue with the parts that its own encoding leaves out.
+pub(super) mod whole_catalogue {
+    use std::sync::Arc;
+
+    use serde::{Deserialize, Deserializer, Serialize, Serializer};
+    use tidecast_wire::catalogue::Catalogue;
+
+    pub fn serialize<S: Serializer>(catalogue: &Catalogue, to: S) -> Result<S::Ok, S::Error> {
+        // This names every field, so that nobody can add one that a checkpoint would lose.
+        let Catalogue {
+            products,
+            revoked_serials,
+            // The history has no epochs.
+            epochs: _,
+            exposed_epoch: _,
+            // The catalogue's own encoding has these.
+            edges: _,
+            ipv6_edges: _,
+            voters: _,
+            titles: _,
+            branches: _,
+            revoked: _,
+            network: _,
+            token_keys: _,
+        } = catalogue;
+        (catalogue, products, revoked_serials).serialize(to)
+    }
+
+    pub fn deserialize<'a, D: Deserializer<'a>>(from: D) -> Result<Arc<Catalogue>, D::Error> {
+        let (catalogue, products, revoked_serials) = Deserialize::deserialize(from)?;
+        Ok(Catalogue { products, revoked_serials, ..catalogue }.into())
+    }
+}
