@@ -35,6 +35,8 @@ pub(crate) struct Attachment {
     title: Arc<TitleCost>,
     /// From the console's own link up to the root.
     hops: Vec<Hop>,
+    /// The last version of the feed that was seen to put it there.
+    placed_at: u32,
     repeaters: Box<[Repeater]>,
     /// What it is counted as, and the sum of its links' versions when it was.
     counted: (Needs, u32),
@@ -121,10 +123,12 @@ impl Attachment {
         needs: Needs,
     ) -> Self {
         let hop = |link| Hop { link, part: None, ticket: Ticket::default() };
+        let (placed_at, link) = (table.placement.version(), table.link_of(address));
         let mut attachment = Self {
+            placed_at,
             title: table.cost_of(title, stack),
-            hops: table.map.path(table.map.link_of(address)).map(hop).collect(),
-            repeaters: repeaters::named_to(&table.map, address),
+            hops: table.map.path(link).map(hop).collect(),
+            repeaters: repeaters::named_to(&table.map, link, address),
             table,
             counted: Default::default(),
             opening: Opening::default(),
@@ -147,6 +151,13 @@ impl Attachment {
 
     pub fn table(&self) -> &Arc<LinkTable> {
         &self.table
+    }
+
+    /// Whether this table and its feed put the console's address where it is counted.
+    pub fn is_in_place(&mut self, table: &Arc<LinkTable>, address: IpAddr) -> bool {
+        let version = self.table.placement.version();
+        let is_checked = std::mem::replace(&mut self.placed_at, version) == version;
+        Arc::ptr_eq(table, &self.table) && (is_checked || table.link_of(address) == self.link())
     }
 
     /// The console's own link.

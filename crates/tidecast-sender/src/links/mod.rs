@@ -18,6 +18,7 @@ mod link_state;
 mod link_title;
 mod outcomes;
 mod outlook;
+mod placement;
 mod port;
 mod queue;
 mod relays;

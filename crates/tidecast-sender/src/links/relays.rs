@@ -20,6 +20,7 @@ use tidecast_wire::relay::{
 use tidecast_wire::time::Time;
 use twox_hash::XxHash3_64;
 
+use super::Attachment;
 use crate::base::count::Count;
 use crate::base::lock::lock;
 
@@ -236,7 +237,7 @@ impl Relays {
     /// after their equals, and in one order for all of a title's consoles, who then share those blocks.
     pub(crate) fn choose(
         &self,
-        (console, address): (&ConsoleId, IpAddr),
+        (console, address, attachment): (&ConsoleId, IpAddr, &Attachment),
         (name, title): (&Name, &Title),
         Asking { current, https, by_choice, now }: Asking,
     ) -> Vec<Choice> {
@@ -277,7 +278,10 @@ impl Relays {
             ((state.is_some() || is_current) && may_hold && !(by_choice && (is_full || is_filling)))
                 .then_some((order, Choice { key, address, link, origin, prefers_https }))
         };
-        let links = map.path(map.link_of(address)).enumerate();
+        // For a moment after a new map, the console is still on a link of the last.
+        let is_same_map = attachment.table().map.digest() == map.digest();
+        let own = if is_same_map { attachment.link() } else { map.link_of(address) };
+        let links = map.path(own).enumerate();
         let near =
             links.flat_map(|(distance, link)| map.relays_at(link).map(move |it| (distance, it)));
         let mut ranked: Vec<_> = near.filter_map(rank).collect();

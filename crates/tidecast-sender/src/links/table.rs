@@ -7,7 +7,7 @@ use std::sync::{Arc, Mutex, MutexGuard, Weak};
 
 use tidecast_wire::catalogue::{Stack, Title};
 use tidecast_wire::ids::Name;
-use tidecast_wire::network_map::{LinkIndex, NetworkMap};
+use tidecast_wire::network_map::{Feed, LinkIndex, NetworkMap};
 use tidecast_wire::relay::MAX_RELAY_TITLES;
 use tidecast_wire::time::Time;
 
@@ -16,6 +16,7 @@ use super::division::Supply;
 use super::home::Homes;
 use super::link_state::LinkState;
 use super::outcomes::Outcomes;
+use super::placement::Placement;
 use super::status::LinkStatus;
 use super::title_cost::{CostKey, TitleCost};
 use crate::base::lock::lock;
@@ -29,6 +30,7 @@ pub(super) const ADDED_IPV6: u32 = 1 << 31;
 pub(crate) struct LinkTable {
     pub map: Arc<NetworkMap>,
     pub homes: Homes,
+    pub(super) placement: Placement,
     /// No thread holds two of these at once.
     states: Vec<Mutex<LinkState>>,
     /// How often each link has had [news](LinkState::take_news). Every console is looked at twice a
@@ -39,7 +41,7 @@ pub(crate) struct LinkTable {
 
 /// Leads to the links of the map that an edge is using.
 #[derive(Debug, Default)]
-pub struct LiveLinks(Mutex<Weak<LinkTable>>);
+pub struct LiveLinks(Mutex<Weak<LinkTable>>, Mutex<Feed>);
 
 impl LiveLinks {
     pub(crate) fn statuses(&self, outcomes: &Outcomes, census: &Census) -> Vec<LinkStatus> {
@@ -54,7 +56,24 @@ impl LiveLinks {
     }
 
     pub(crate) fn set(&self, table: &Arc<LinkTable>) {
-        *lock(&self.0) = Arc::downgrade(table);
+        let earlier = std::mem::replace(&mut *lock(&self.0), Arc::downgrade(table));
+        if earlier.as_ptr() != Arc::as_ptr(table) {
+            // The feed may have changed while the table was being made.
+            table.placement.follow(&lock(&self.1));
+        }
+    }
+
+    /// The feed of addresses by which consoles are put on links.
+    pub fn feed(&self) -> Feed {
+        lock(&self.1).clone()
+    }
+
+    /// Replaces it. Consoles that it puts on other links move there.
+    pub fn set_feed(&self, feed: Feed) {
+        let mut own = lock(&self.1);
+        *own = feed;
+        let table = lock(&self.0).upgrade();
+        table.iter().for_each(|table| table.placement.follow(&own));
     }
 }
 
@@ -76,6 +95,7 @@ impl LinkTable {
         let versions = map.indices().map(|_| AtomicU32::new(0)).collect();
         Self {
             homes: Homes::new(&map),
+            placement: Placement::new(map.clone()),
             states: states.collect(),
             versions,
             costs: Mutex::default(),
@@ -89,6 +109,7 @@ impl LinkTable {
             BTreeMap::from_iter(self.map.indices().map(|it| (&self.map.link(it).name, it)));
         let most_edges = self.map.indices().map(|it| self.state(it).edges()).fold(1.0, f64::max);
         let table = Self::new(map);
+        table.placement.follow(&self.placement.feed());
         for index in table.map.indices() {
             match by_name.get(&table.map.link(index).name) {
                 Some(old) => table.state(index).take_over(now, &self.state(*old)),
@@ -120,6 +141,11 @@ impl LinkTable {
         demand.into_iter().rev().take(MAX_RELAY_TITLES).collect()
     }
 
+    /// The link that the map and the feed put an address on.
+    pub fn link_of(&self, address: IpAddr) -> LinkIndex {
+        self.placement.link_of(address)
+    }
+
     /// What is known of the lines below a link.
     pub fn lines(&self, link: LinkIndex) -> Lines {
         let on_sale = self.map.description();
@@ -132,7 +158,7 @@ impl LinkTable {
 
     /// Whether the links to an address have room for a handshake.
     pub fn has_room_for_handshake(&self, now: Time, address: IpAddr) -> bool {
-        let mut path = self.map.path(self.map.link_of(address));
+        let mut path = self.map.path(self.link_of(address));
         path.all(|link| self.state(link).has_room_for_handshake(now))
     }
 
@@ -142,7 +168,7 @@ impl LinkTable {
     }
 
     pub fn charge_handshake(&self, now: Time, address: IpAddr) {
-        let path = self.map.path(self.map.link_of(address));
+        let path = self.map.path(self.link_of(address));
         path.for_each(|link| self.state(link).charge_handshake(now));
     }
 

@@ -53,7 +53,7 @@ struct Group {
 
 impl Wish {
     fn needs(&self, links: &LinkTable) -> Needs {
-        let lines = links.lines(links.map.link_of(self.from.0));
+        let lines = links.lines(links.link_of(self.from.0));
         Needs {
             layers: self.layers,
             channels: std::array::from_fn(|at| at == usize::from(self.channel)),
@@ -70,7 +70,7 @@ impl Wish {
 
 impl Group {
     fn follow_links(&mut self, now: Time, links: &Arc<LinkTable>, shared: &SharedState) {
-        match Arc::ptr_eq(links, self.attachment.table()) {
+        match self.attachment.is_in_place(links, self.wish.from.0) {
             true => self.attachment.update(now, self.wish.needs(links)),
             false => self.attachment = self.wish.attach(now, links),
         }
@@ -114,7 +114,7 @@ impl PassHolders {
         links: &Arc<LinkTable>,
         shared: &SharedState,
     ) -> &Attachment {
-        let link = links.map.link(links.map.link_of(wish.from.0)).name.clone();
+        let link = links.map.link(links.link_of(wish.from.0)).name.clone();
         let key =
             (wish.title.id(), wish.channel, wish.layers, link, wish.from.1 == Stack::AddedIpv6);
         let group = self.groups.entry(key).or_insert_with(|| {

@@ -133,9 +133,9 @@ impl RelaySession {
 /// One console's relays.
 #[derive(Default)]
 pub(super) struct NearRelays {
-    /// Whether it has any, as of a version of the edge's knowledge, an address and a time.
+    /// Whether it has any, as of a version of the edge's knowledge, a place and a time.
     pub has_any: bool,
-    checked: Option<(u64, IpAddr, Time)>,
+    checked: Option<(u64, (IpAddr, LinkIndex), Time)>,
     /// The link of the relay that it is taken to be using, and when it last asked for tickets.
     in_use: Option<(LinkIndex, Time)>,
     /// The share for which that relay's ticket was made, until the console is asked to renew it.
@@ -148,17 +148,18 @@ impl NearRelays {
     pub fn update(
         &mut self,
         now: Time,
-        who: (&Identity, IpAddr),
+        who: (&Identity, IpAddr, &Attachment),
         (title, is_fetching): (&Title, bool),
         relays: &Relays,
     ) {
         let can_wait = self.has_any || !is_fetching;
         self.in_use.take_if(|(_, asked)| now - *asked > TICKET_RENEWAL + RECHECK);
-        let is_current = |(version, address, at)| {
-            address == who.1 && (version == relays.version() || can_wait && now - at < RECHECK)
+        let place = (who.1, who.2.link());
+        let is_current = |(version, then, at)| {
+            then == place && (version == relays.version() || can_wait && now - at < RECHECK)
         };
         if !self.checked.is_some_and(is_current) {
-            self.checked = Some((relays.version(), who.1, now));
+            self.checked = Some((relays.version(), place, now));
             self.has_any = !choose(
                 who,
                 title,
@@ -199,7 +200,7 @@ impl NearRelays {
         let epoch = moment.lease().and_then(|(now, _)| {
             moment.catalogue.epoch_at(now + TICKET_LEAD).or(moment.catalogue.epochs.last())
         });
-        let mut chosen = choose((identity, address), title, asking, relays);
+        let mut chosen = choose((identity, address, attachment), title, asking, relays);
         // The table of relays follows a new map only at its next review.
         let map = moment.catalogue.network.as_ref();
         chosen.retain(|choice| map.is_some_and(|map| map.relay_or_cache(choice.key).is_some()));
@@ -223,14 +224,16 @@ impl NearRelays {
 /// A relay fills from the fleet alone, as it may do so under embargo. A studio gets no relay either, as its tests
 /// must not fill a cache before the release.
 fn choose(
-    (identity, address): (&Identity, IpAddr),
+    (identity, address, attachment): (&Identity, IpAddr, &Attachment),
     title: &Title,
     asking: Asking,
     relays: &Relays,
 ) -> Vec<Choice> {
     match identity.is_relay() || identity.is_studio() {
         true => Vec::new(),
-        false => relays.choose((&identity.console, address), (&identity.name, title), asking),
+        false => {
+            relays.choose((&identity.console, address, attachment), (&identity.name, title), asking)
+        }
     }
 }
 

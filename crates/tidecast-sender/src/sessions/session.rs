@@ -111,7 +111,7 @@ impl Session {
         }
         let (stack, progress) = (moment.catalogue.stack_of(address), Progress::new(now));
         let lines = fleet_view.links.map.description();
-        let claim = progress.claim(&title.layout, links.lines(links.map.link_of(address)));
+        let claim = progress.claim(&title.layout, links.lines(links.link_of(address)));
         let lot = (XxHash3_64::oneshot(identity.console.as_str().as_bytes()) >> 32) as u32;
         let needs = Needs { layers: progress.layers(), claim, lot, ..Needs::default() };
         let attachment = Attachment::new(now, links, (address, stack), title, needs);

@@ -434,8 +434,8 @@ impl SessionTable {
             }
             Err(reason @ (Refusal::UnknownTitle | Refusal::NotReleased)) => {
                 let place = shared.places.take(&identity.console, room).ok_or(reason)?;
-                let map = &self.fleet_view.links.map;
-                let link = map.link(map.link_of(address_of(session_id, connections)));
+                let links = &self.fleet_view.links;
+                let link = links.map.link(links.link_of(address_of(session_id, connections)));
                 // One that was sent back to wait has not failed.
                 if let Some(title) = moment.catalogue.titles.get(&identity.name) {
                     let id = DownloadId::new(&identity.console, title.id());

@@ -1,7 +1,6 @@
 //! Tells a console's links what it needs, and the console what they allow.
 
 use std::net::IpAddr;
-use std::sync::Arc;
 use std::time::Duration;
 
 use tidecast_wire::catalogue::EPOCH_LENGTH;
@@ -20,10 +19,10 @@ use crate::sessions::connections::Tell;
 use crate::sessions::identity::DEFAULT_MAX_CHANNELS;
 
 impl Session {
-    /// Follows changes in its address, the map, and what its links allow.
+    /// Follows changes in its address, the map, the feed, and what its links allow.
     pub fn review_links(&mut self, address: IpAddr, context: Context<'_>, tell: Tell<'_>) {
         let Context { moment, shared, fleet_view, .. } = context;
-        if !Arc::ptr_eq(&fleet_view.links, self.attachment.table()) || address != self.address {
+        if address != self.address || !self.attachment.is_in_place(&fleet_view.links, address) {
             let (links, title) = (fleet_view.links.clone(), self.grants.title());
             self.attachment = Attachment::new(
                 moment.now,
@@ -138,7 +137,7 @@ impl Session {
     pub(super) fn follow_relays(&mut self, now: Time, shared: &SharedState) {
         self.relays.update(
             now,
-            (&self.identity, self.address),
+            (&self.identity, self.address, &self.attachment),
             (self.grants.title(), !self.fetches.is_empty()),
             &shared.stats.relays,
         );
