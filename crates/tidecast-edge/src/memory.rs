@@ -73,7 +73,9 @@ pub(crate) async fn keep_shared(context: Context, spare: SpareMemory, is_set: bo
     let Context { fleet, shared, stats, .. } = context;
     loop {
         if !is_set {
-            shared.set_room_for(max_connections(spare, fleet.footprint()));
+            // A feed is copied as it changes.
+            let feed = 2 * stats.links.feed().bytes();
+            shared.set_room_for(max_connections(spare, fleet.footprint() + feed));
         }
         fleet.note_crowd(stats.connections.get().saturating_sub(CONSOLES.0) * CONSOLES.1).await;
         tokio::time::sleep(SHARE_EVERY).await;

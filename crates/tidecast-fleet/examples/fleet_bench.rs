@@ -81,7 +81,7 @@ async fn edge(config: EdgeConfig) -> Result<()> {
             }
             Some((_, service, send, receive)) = inbox.streams.recv() => match service {
                 Service::Objects => drop(tokio::spawn(pour(send))),
-                Service::Totals => {}
+                Service::Totals | Service::Feed => {}
                 Service::Admin => drop(tokio::spawn(answer(fleet.clone(), heard.clone(), send, receive))),
             },
         }

@@ -15,6 +15,7 @@ mod console_list;
 mod date;
 mod demo;
 mod edge;
+mod feed;
 mod fleet_option;
 mod gateway;
 mod get;

@@ -1,5 +1,6 @@
 //! `tidecast network`, and the table of `tidecast status --links`.
 
+use std::net::IpAddr;
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;
@@ -8,6 +9,7 @@ use tidecast_edge::admin::{self, Client, LinkStatus};
 use tidecast_trust::{MapText, read_text, spell_map};
 use tidecast_wire::network_map::NetworkMap;
 
+use crate::feed::Feed;
 use crate::map_changes::changes;
 use crate::output::note;
 use crate::{FleetOption, print_table, say};
@@ -33,6 +35,15 @@ enum Command {
         #[arg(long)]
         dry_run: bool,
     },
+    /// Tell the edges which link each address is on, beyond the map's own prefixes
+    Feed(Feed),
+    /// Print the link that an address is on, and then each link above it
+    Find {
+        #[command(flatten)]
+        fleet: FleetOption,
+        /// A console's address, as the edges see it
+        address: IpAddr,
+    },
     /// Print the map that is in effect, in the form that `set` reads
     Show {
         #[command(flatten)]
@@ -45,6 +56,10 @@ impl Network {
         match self.command {
             Command::Show { fleet } => {
                 say!("{}", spell_map(fleet.client()?.network()?.as_ref()).trim_end())?
+            }
+            Command::Feed(feed) => feed.run()?,
+            Command::Find { fleet, address } => {
+                fleet.client()?.links_of(address)?.iter().try_for_each(|link| say!("{link}"))?
             }
             Command::Set { fleet, file, dry_run } => set(&fleet, &file, dry_run)?,
         }

@@ -1,6 +1,7 @@
 //! The operator's side.
 
 mod consoles;
+mod feed;
 
 pub use consoles::Ban;
 

@@ -31,7 +31,7 @@ pub use history::{
 };
 pub use maintenance::Step;
 pub(crate) use protocol::WORST_LINKS;
-pub use protocol::{Basis, BuildIndex, PublishOptions, TimeOfDay};
+pub use protocol::{Basis, BuildIndex, Fed, PublishOptions, TimeOfDay};
 pub use publish::{Progress, Published, Stage, Upload};
 pub use report::{EdgeReport, Health, TitleStatus};
 pub use seeding::{Seed, Seeded};
@@ -45,6 +45,8 @@ pub use tidecast_sender::links::{LinkStatus, RelayStatus};
 pub use tidecast_store::{SharedBytes, SharedExtent};
 use tidecast_wire::ids::{EdgeId, Name, ObjectId};
 pub use watch::{Look, Watcher};
+
+pub use crate::feed::FeedKind;
 
 const VERSION: &str = env!("CARGO_PKG_VERSION");
 

@@ -5,6 +5,7 @@
 //! `docs/internals/fleet.md` has the layouts.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::net::IpAddr;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::SystemTime;
@@ -25,6 +26,7 @@ use tidecast_wire::token::{Fingerprint, TokenKey, TokenKeys};
 use super::finished::Finished;
 use super::repeaters::Repeaters;
 use super::{EdgeReport, LinkStatus, RelayStatus, TitleStatus};
+use crate::feed::FeedKind;
 use crate::totals::Totals;
 
 /// The most links that get metrics, or go to a live page, however large the map.
@@ -180,6 +182,10 @@ pub(super) enum Request {
     },
     /// [`Done`].
     SetNetwork { stamp: Stamp, map: Arc<NetworkMap> },
+    /// [`Done`] from the leader, after which the caller sends a table of so many bytes, and gets [`Fed`].
+    Feed { kind: FeedKind, bytes: u64 },
+    /// [`Placed`].
+    LinksOf { address: IpAddr },
     /// [`TrustedKeys`].
     TokenKeys {
         #[serde(default)]
@@ -386,6 +392,21 @@ pub(super) struct Passed {
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) struct Network {
     pub map: Arc<NetworkMap>,
+}
+
+/// What has become of an update of the feed.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Fed {
+    /// How many prefixes the feed has now.
+    pub prefixes: u64,
+    /// The edges that have yet to store it.
+    pub lacking: Vec<EdgeId>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) struct Placed {
+    /// The address's own link, and each link above it.
+    pub links: Vec<Name>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -15,6 +15,8 @@ pub enum Service {
     Admin,
     /// Copies of what an edge has counted.
     Totals,
+    /// The feed of addresses.
+    Feed,
 }
 
 pub async fn open_stream(

@@ -196,10 +196,13 @@ impl NetworkMap {
         std::iter::successors(Some(from), |index| self.link(*index).parent)
     }
 
-    /// The links that the map puts consoles on: those with prefixes, or else the root.
+    /// The links that consoles can be on: those with prefixes, and those with no link below, which a feed fills.
     pub fn access_links(&self) -> impl Iterator<Item = LinkIndex> + '_ {
-        let listed = self.indices().filter(|index| !self.link(*index).prefixes.is_empty());
-        listed.chain((self.prefixes() == 0).then_some(self.tree.root))
+        let mut is_leaf = vec![true; self.indices().len()];
+        let parents = self.description().links.iter().filter_map(|link| link.parent);
+        parents.for_each(|parent| is_leaf[parent as usize] = false);
+        self.indices()
+            .filter(move |it| is_leaf[*it as usize] || !self.link(*it).prefixes.is_empty())
     }
 
     /// What a title's channels are planned for: `base`, with this map's lines, and for its links

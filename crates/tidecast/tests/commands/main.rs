@@ -10,6 +10,7 @@ mod certificates;
 mod disks;
 mod downloads;
 mod edges;
+mod feed;
 mod fleet_folder;
 mod gateway;
 mod harness;

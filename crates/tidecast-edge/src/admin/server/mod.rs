@@ -30,11 +30,13 @@ use super::protocol::{
 use super::repeaters::Repeaters;
 use super::{EdgeReport, TitleStatus, VERSION};
 use crate::Stats;
+use crate::feed::Keeper;
 use crate::totals::{self, finished, finished_file};
 
 mod archive;
 mod branches;
 mod copies;
+mod feed;
 mod indexes;
 mod losses;
 mod network;
@@ -66,7 +68,10 @@ pub async fn serve(
     let (maintenance, first_token_keys) = (Mutex::default(), config.token_keys());
     let EdgeConfig { provider, channels, console_address, .. } = config;
     let (mtu, groups) = (channels.mtu, channels.group_range(console_address.ip()));
+    let memory = crate::memory::of_edge(config.threads);
+    let feed = Keeper::open(fleet.clone(), stats.clone(), &config.data_dir, memory).await.into();
     let server = Arc::new(Server {
+        feed,
         fleet,
         store,
         stats,
@@ -82,6 +87,7 @@ pub async fn serve(
     });
     let mut tasks = JoinSet::new();
     tasks.spawn(server.clone().seed_log());
+    tasks.spawn(server.feed.clone().keep_level());
     tasks.spawn(server.clone().keep_indexes());
     tasks.spawn(server.clone().show_loss());
     let saved = server.copies.load(&config.data_dir).await;
@@ -103,6 +109,7 @@ struct Server {
     fleet: Fleet,
     store: Store,
     stats: Arc<Stats>,
+    feed: Arc<Keeper>,
     archive: Location,
     provider: Provider,
     /// What new titles get.
@@ -146,6 +153,9 @@ impl Server {
             }
             (Some(Role::Edge(edge)), Service::Totals) => {
                 _ = timeout(REQUEST_WAIT, self.take_in_totals(edge, send, receive)).await
+            }
+            (Some(Role::Edge(edge)), Service::Feed) => {
+                _ = self.feed.answer(edge, send, receive).await
             }
             _ => tracing::warn!(
                 caller.holder,
@@ -261,6 +271,11 @@ impl Server {
             Request::SetNetwork { stamp, map } => {
                 confirm(send, self.edit(stamp, Edit::SetNetwork(map))).await
             }
+            Request::Feed { kind, bytes } => {
+                let fed = self.take_feed((kind, bytes), send, receive).await;
+                reply(send, fed).await
+            }
+            Request::LinksOf { address } => reply(send, self.links_of(address).await).await,
             Request::TokenKeys { committed } => {
                 reply(send, Ok(TrustedKeys { keys: self.token_keys(committed) })).await
             }
