@@ -82,6 +82,13 @@ fn main() {
     timed("fold in 100,000 changes", || feed.with(&many));
     let feed = timed("take 1,000 changes", || feed.with(&few).expect("it has room"));
     let addresses_of = timed("find its links in the map", || Addresses::new(map, feed));
+    let changed = addresses_of.feed().with(&changes(30_000)).expect("it has room");
+    let addresses_of = timed("the same for 60,000 changes", || addresses_of.with_feed(changed));
+    timed("search the changes for a million addresses", || {
+        for home in 0..SEARCHES {
+            black_box(addresses_of.has_changed(addresses(HOMES - 1 - home)[home as usize % 2]));
+        }
+    });
     timed("search for a million addresses", || {
         for home in 0..SEARCHES {
             black_box(addresses_of.link_of(addresses(HOMES - 1 - home)[home as usize % 2]));

@@ -5,6 +5,7 @@ use std::collections::HashSet;
 use std::fmt;
 use std::net::IpAddr;
 
+use tidecast_wire::ids::Name;
 use tidecast_wire::network_map::{
     AddressLines, AddressTable, Conflict, MAX_FED_PREFIXES, NetworkMap, Prefix,
 };
@@ -20,7 +21,7 @@ const MOST_QUOTED: usize = 80;
 
 /// Reads the lines of a feed, for the links of one map.
 pub struct FeedReader {
-    links: HashSet<Box<str>>,
+    links: HashSet<Name>,
 }
 
 /// The lines that could not be used.
@@ -34,7 +35,7 @@ pub struct BadLines {
 impl FeedReader {
     /// A line may name any of this map's links.
     pub fn new(map: &NetworkMap) -> Self {
-        Self { links: map.indices().map(|index| map.link(index).name.as_str().into()).collect() }
+        Self { links: map.indices().map(|index| map.link(index).name.clone()).collect() }
     }
 
     /// Reads a whole feed. It fails if any line is bad, since leaving that out would drop its prefix.
@@ -57,6 +58,10 @@ impl FeedReader {
 
     fn read(&self, text: &str, first_line: u64, may_remove: bool) -> (AddressLines, BadLines) {
         let (mut lines, mut bad) = (AddressLines::default(), BadLines::default());
+        let name = |link: &str| {
+            let name = link.parse().ok().filter(|name| self.links.contains(name));
+            name.ok_or_else(|| format!("the map has no link named {}", quoted(link)))
+        };
         let mut room = 0..MAX_FED_PREFIXES;
         for (nth, line) in (0..=u32::MAX).zip(text.lines().flat_map(|line| line.split('\r'))) {
             let number = first_line + u64::from(nth);
@@ -67,11 +72,8 @@ impl FeedReader {
             }
             let added = parse_prefix(prefix).and_then(|prefix| match &*link {
                 "" => Err(format!("no link follows {prefix}")),
-                NO_LINK if may_remove => lines.add(nth, prefix, None),
-                link if lines.knows(link) || self.links.contains(link) => {
-                    lines.add(nth, prefix, Some(link))
-                }
-                link => Err(format!("the map has no link named {}", quoted(link))),
+                NO_LINK if may_remove => lines.add((nth, prefix, None), name),
+                link => lines.add((nth, prefix, Some(link)), name),
             });
             added.unwrap_or_else(|cause| bad.add(number, || cause));
         }

@@ -156,8 +156,10 @@ impl Attachment {
     /// Whether this table and its feed put the console's address where it is counted.
     pub fn is_in_place(&mut self, table: &Arc<LinkTable>, address: IpAddr) -> bool {
         let version = self.table.placement.version();
-        let is_checked = std::mem::replace(&mut self.placed_at, version) == version;
-        Arc::ptr_eq(table, &self.table) && (is_checked || table.link_of(address) == self.link())
+        let since = std::mem::replace(&mut self.placed_at, version);
+        Arc::ptr_eq(table, &self.table)
+            && (!table.placement.may_have_moved(address, since)
+                || table.link_of(address) == self.link())
     }
 
     /// The console's own link.

@@ -8,15 +8,16 @@ use std::sync::{Arc, RwLock, RwLockReadGuard};
 use tidecast_wire::network_map::{Addresses, Feed, LinkIndex, NetworkMap};
 
 pub(super) struct Placement {
-    map: Arc<NetworkMap>,
     addresses: RwLock<Addresses>,
     version: AtomicU32,
+    /// The version at which the feed got its present base.
+    base_version: AtomicU32,
 }
 
 impl Placement {
     pub fn new(map: Arc<NetworkMap>) -> Self {
-        let addresses = Addresses::new(map.clone(), Feed::default()).into();
-        Self { map, addresses, version: 0.into() }
+        let addresses = Addresses::new(map, Feed::default()).into();
+        Self { addresses, version: 0.into(), base_version: 0.into() }
     }
 
     pub fn link_of(&self, address: IpAddr) -> LinkIndex {
@@ -28,6 +29,12 @@ impl Placement {
         self.version.load(Acquire)
     }
 
+    /// Whether an address may be on another link than it was at a version.
+    pub fn may_have_moved(&self, address: IpAddr, since: u32) -> bool {
+        since != self.version()
+            && (since < self.base_version.load(Acquire) || self.addresses().has_changed(address))
+    }
+
     pub fn feed(&self) -> Feed {
         self.addresses().feed().clone()
     }
@@ -37,8 +44,11 @@ impl Placement {
             return;
         }
         // No search waits while the new one is made, or the old one is freed.
-        let mut other = Addresses::new(self.map.clone(), feed.clone());
+        let mut other = self.addresses().with_feed(feed.clone());
         std::mem::swap(&mut other, &mut self.addresses.write().expect("no writer panics"));
+        if !Arc::ptr_eq(&other.feed().base, &feed.base) {
+            self.base_version.store(self.version() + 1, Release);
+        }
         self.version.fetch_add(1, Release);
     }
 

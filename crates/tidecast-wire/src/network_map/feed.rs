@@ -5,7 +5,7 @@
 use std::collections::HashMap;
 use std::iter::Peekable;
 use std::net::IpAddr;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 
@@ -62,9 +62,11 @@ pub struct Feed {
 #[derive(Clone, Debug)]
 pub struct Addresses {
     map: Arc<NetworkMap>,
+    /// It is made when a feed first names a link.
+    by_name: Arc<OnceLock<HashMap<Name, LinkIndex>>>,
     feed: Feed,
     /// For the feed's base, and for its changes.
-    indices: [Vec<Option<LinkIndex>>; 2],
+    indices: [Arc<[Option<LinkIndex>]>; 2],
 }
 
 impl AddressTable {
@@ -110,19 +112,20 @@ impl AddressTable {
 }
 
 impl AddressLines {
-    /// Whether an earlier line has named this link.
-    pub fn knows(&self, link: &str) -> bool {
-        self.numbers.contains_key(link)
-    }
-
     /// Puts a prefix on a link, or with none, takes it out of the feed. A line that fails adds nothing.
-    pub fn add(&mut self, line: u32, prefix: Prefix, link: Option<&str>) -> Result<(), String> {
+    ///
+    /// `name` is asked for each link the first time, and may refuse it.
+    pub fn add(
+        &mut self,
+        (line, prefix, link): (u32, Prefix, Option<&str>),
+        name: impl FnOnce(&str) -> Result<Name, String>,
+    ) -> Result<(), String> {
         check_prefix(prefix)?;
         let number = match link.map(|link| (link, self.numbers.get(link))) {
             None => GONE,
             Some((_, Some(number))) => *number,
             Some((link, None)) => {
-                self.links.push(link.parse::<Name>().map_err(|error| error.to_string())?);
+                self.links.push(name(link)?);
                 *self.numbers.entry(link.into()).or_insert(self.links.len() as u32 - 1)
             }
         };
@@ -185,13 +188,27 @@ impl Feed {
 impl Addresses {
     /// The links that the map lacks stay in the feed, and count again if they return.
     pub fn new(map: Arc<NetworkMap>, feed: Feed) -> Self {
-        let is_fed = !feed.base.links.is_empty() || !feed.changes.links.is_empty();
-        let by_name = HashMap::<_, _>::from_iter(
-            map.indices().take_while(|_| is_fed).map(|index| (&map.link(index).name, index)),
-        );
-        let indices = [&feed.base, &feed.changes]
-            .map(|table| table.links.iter().map(|name| by_name.get(name).copied()).collect());
-        Self { map, feed, indices }
+        let (by_name, indices) = Default::default();
+        Self { map, by_name, feed: Feed::default(), indices }.with_feed(feed)
+    }
+
+    /// The same map with another feed. That is quick if the two have the same base.
+    #[must_use]
+    pub fn with_feed(&self, feed: Feed) -> Self {
+        let Self { map, by_name, .. } = self;
+        let all = || map.indices().map(|index| (map.link(index).name.clone(), index)).collect();
+        let index = |name| by_name.get_or_init(all).get(name).copied();
+        let base = match Arc::ptr_eq(&feed.base, &self.feed.base) {
+            true => self.indices[0].clone(),
+            false => feed.base.links.iter().map(index).collect(),
+        };
+        let indices = [base, feed.changes.links.iter().map(index).collect()];
+        Self { map: map.clone(), by_name: by_name.clone(), feed, indices }
+    }
+
+    /// Whether the feed's changes bear on an address. They are far quicker to search than its base.
+    pub fn has_changed(&self, address: IpAddr) -> bool {
+        self.feed.changes.prefixes.matches(address).next().is_some()
     }
 
     /// The feed that it goes by.
@@ -266,7 +283,8 @@ mod tests {
     fn table(lines: impl IntoIterator<Item = (Prefix, Option<u32>)>) -> AddressTable {
         let mut all = AddressLines::default();
         for (line, (prefix, link)) in (1..).zip(lines) {
-            all.add(line, prefix, link.map(|it| it.to_string()).as_deref()).unwrap();
+            let link = link.map(|it| it.to_string());
+            all.add((line, prefix, link.as_deref()), |name| Ok(name.parse().unwrap())).unwrap();
         }
         AddressTable::read(all.finish(drop).pieces().concat().into()).unwrap()
     }
