@@ -9,10 +9,10 @@ use serde_json::Value;
 
 use crate::harness::{Workdir, wait_for};
 
-/// Consoles here are at 127.0.0.1, which is in the pool.
+/// The fabric puts consoles in 10.0.0.0/16, which is in the pool.
 fn set_map(work: &Workdir, pons: &[&str]) {
     let pon = |name| format!("[[link]]\nname = '{name}'\nparent = 'pool'\nrate = '1Gbit'\n");
-    let pool = "[[link]]\nname = 'pool'\nrate = '9Gbit'\nprefixes = ['127.0.0.0/8']\n";
+    let pool = "[[link]]\nname = 'pool'\nrate = '9Gbit'\nprefixes = ['10.0.0.0/8']\n";
     fs::write(work.path("map"), String::from_iter(pons.iter().map(pon)) + pool).unwrap();
     work.run("network set --fleet fleet map");
 }
@@ -46,7 +46,7 @@ fn a_running_download_follows_the_feed_and_falls_to_its_pool_without_it() {
     work.publish("patch", 20_000_000);
     let mut get = work.start("get --fleet fleet patch -o copy --max-rate 500kbit");
     wait_for_console_on(&work, "pool");
-    assert!(feed(&work, "127.0.0.1, pon-1\n127.0.0.2, pon-2", "").contains("Prefixes: 2."));
+    assert!(feed(&work, "10.0.0.0/16, pon-1\n10.1.0.2, pon-2", "").contains("Prefixes: 2."));
     wait_for_console_on(&work, "pon-1");
 
     // Its link gets another index, leaves the map and returns.
@@ -57,9 +57,9 @@ fn a_running_download_follows_the_feed_and_falls_to_its_pool_without_it() {
         wait_for_console_on(&work, link);
     }
     fs::rename(work.path("fleet.archive"), work.path("away")).unwrap();
-    feed(&work, "127.0.0.1, pon-2", "--changes");
+    feed(&work, "10.0.0.0/16, pon-2", "--changes");
     wait_for_console_on(&work, "pon-2");
-    assert!(feed(&work, "127.0.0.1, -", "--changes").contains("Prefixes: 1."));
+    assert!(feed(&work, "10.0.0.0/16, -", "--changes").contains("Prefixes: 1."));
     wait_for_console_on(&work, "pool");
     assert!(get.is_running());
 }
@@ -68,28 +68,28 @@ fn a_running_download_follows_the_feed_and_falls_to_its_pool_without_it() {
 fn a_feed_with_a_bad_line_changes_nothing_and_a_stream_of_changes_goes_on_past_one() {
     let (work, _up) = Workdir::with_fleet();
     set_map(&work, &["pon-1", "pon-2"]);
-    feed(&work, "127.0.0.1, pon-1", "");
-    feed(&work, "127.0.0.1, pon-2", "--dry-run");
-    for (lines, cause) in [("127.0.0.1, pon-2\n127.0.0.2, pon-3", "line 2: "), ("", "--clear")] {
+    feed(&work, "10.1.0.1, pon-1", "");
+    feed(&work, "10.1.0.1, pon-2", "--dry-run");
+    for (lines, cause) in [("10.1.0.1, pon-2\n10.1.0.2, pon-3", "line 2: "), ("", "--clear")] {
         fs::write(work.path("lines"), lines).unwrap();
         work.refuse("network feed --fleet fleet lines", cause);
     }
-    assert_eq!(link_of(&work, "127.0.0.1"), "pon-1");
+    assert_eq!(link_of(&work, "10.1.0.1"), "pon-1");
 
     let (lines, mut input) = std::io::pipe().unwrap();
     let mut stream = work
         .spawn(work.command("network feed --fleet fleet --changes -").stdin(Stdio::from(lines)));
-    writeln!(input, "127.0.0.1, pon-3\n127.0.0.2, pon-2").unwrap();
+    writeln!(input, "10.1.0.1, pon-3\n10.1.0.2, pon-2").unwrap();
     stream.wait_to_print("line 1: ");
-    wait_for("the good line", || link_of(&work, "127.0.0.2") == "pon-2");
-    assert_eq!(link_of(&work, "127.0.0.1"), "pon-1");
+    wait_for("the good line", || link_of(&work, "10.1.0.2") == "pon-2");
+    assert_eq!(link_of(&work, "10.1.0.1"), "pon-1");
     set_map(&work, &["pon-3"]);
-    writeln!(input, "127.0.0.1, pon-3").unwrap();
-    wait_for("the new link", || link_of(&work, "127.0.0.1") == "pon-3");
+    writeln!(input, "10.1.0.1, pon-3").unwrap();
+    wait_for("the new link", || link_of(&work, "10.1.0.1") == "pon-3");
     drop(input);
     assert_eq!(stream.end().code(), Some(1));
     work.run("network feed --fleet fleet --clear");
-    assert_eq!(link_of(&work, "127.0.0.1"), "pool");
+    assert_eq!(link_of(&work, "10.1.0.1"), "pool");
 }
 
 #[test]
@@ -99,10 +99,10 @@ fn the_feed_outlasts_a_restart_and_reaches_edges_whose_own_is_old_or_damaged() {
     let file = |edge, name| work.path(&format!("fleet/edge-{edge}/data/{name}"));
     let stored = |edge| ["feed", "feed-changes"].map(|name| fs::read(file(edge, name)).ok());
     let all_are = |feed: &_| wait_for("the feed", || (0..3).all(|edge| stored(edge) == *feed));
-    feed(&work, "127.0.0.1, pon-1\n127.0.0.2, pon-1", "");
+    feed(&work, "10.1.0.1, pon-1\n10.1.0.2, pon-1", "");
     let old = stored(0);
     all_are(&old);
-    feed(&work, "127.0.0.2, pon-2", "--changes");
+    feed(&work, "10.1.0.2, pon-2", "--changes");
     wait_for("the change", || stored(0) != old);
     let new = stored(0);
     all_are(&new);
@@ -114,5 +114,5 @@ fn the_feed_outlasts_a_restart_and_reaches_edges_whose_own_is_old_or_damaged() {
     fs::write(file(1, "feed"), damaged).unwrap();
     let _up = work.start_fleet();
     all_are(&new);
-    assert_eq!(["127.0.0.1", "127.0.0.2"].map(|it| link_of(&work, it)), ["pon-1", "pon-2"]);
+    assert_eq!(["10.1.0.1", "10.1.0.2"].map(|it| link_of(&work, it)), ["pon-1", "pon-2"]);
 }
