@@ -141,6 +141,9 @@ it is. Commit 400fe04 is version 0.1.0. The carousel is whole for the last time 
 | [Restoring](restoring.md), [Holding](holding.md) | How does a restored fleet keep revoked consoles out? |
 | [History in an archive](history-in-an-archive.md) | How does a fleet tell a rollback from a power cut, and why is its Raft its own? |
 | [Agreeing on a format](agreeing-on-a-format.md) | How does a release add an edit or a field to the history, while edges are upgraded one at a time? |
+| [A map's differences, and checkpoints](maps-and-checkpoints.md) | How does a map of 200,000 links change every night, and slow no start or command? |
+| [Addresses as a feed](address-feed.md) | How do edges know the links of ten million prefixes that change all day? |
+| [Outlasting the archive's site](outlasting-the-archives-site.md) | When can a fleet take a restarted edge back without its archive? |
 | [Snapshots](snapshots.md) | How does an edge learn that its machine was restored or cloned? |
 | [Simulating the fleet](simulating-the-fleet.md) | What did the seeds find, and what became of the old fault tests? |
 | [Waking with stopped clocks](waking-with-stopped-clocks.md) | How long can a paused machine use an old key? |
