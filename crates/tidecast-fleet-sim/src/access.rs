@@ -12,8 +12,8 @@ use tidecast_wire::relay::RelayKey;
 use tidecast_wire::secret::Secret;
 use tidecast_wire::token::{PublicKey, TokenKey, TokenKeys};
 
-use crate::map_file::FULL_RATE;
-
+/// The rate of a link that has not been slowed.
+pub const FULL_RATE: u64 = 2;
 /// The two release times that commands choose between. Both are still to come.
 const EARLY: u64 = 1000;
 const LATE: u64 = 2000;

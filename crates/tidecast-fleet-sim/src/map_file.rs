@@ -6,10 +6,7 @@ use std::sync::Arc;
 use tidecast_wire::network_map::{Description, Link, NetworkMap, Relay};
 use tidecast_wire::relay::RelayKey;
 
-use crate::access::{Access, name};
-
-/// The rate of a link that has not been slowed.
-pub const FULL_RATE: u64 = 2;
+use crate::access::{Access, FULL_RATE, name};
 
 /// What the file keeps closed.
 #[derive(Clone, Default)]

@@ -18,8 +18,8 @@ use tidecast_trust::ArchiveKey;
 
 use crate::archive::Relocation;
 use crate::error::Error;
-use crate::history::chain::{Chain, page};
-use crate::history::checkpoint::{Checkpoint, Checkpointed};
+use crate::history::chain::{Chain, Checkpointed, page};
+use crate::history::checkpoint::Checkpoint;
 use crate::history::edit::Edit;
 use crate::history::entry::{ArchiveId, Place, Stamp};
 use crate::history::memory::MemoryLimit;

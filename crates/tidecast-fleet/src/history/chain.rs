@@ -6,9 +6,8 @@ use bytes::Bytes;
 use tidecast_trust::ArchiveKey;
 use tidecast_wire::ids::ObjectId;
 
-use super::checkpoint::Checkpointed;
 use super::entry::{
-    Appendix, ArchiveId, Body, Entry, Genesis, Place, Repeats, Verdict, entry_name,
+    Appendix, ArchiveId, Body, Entry, Genesis, Place, Repeats, Verdict, entry_name, object_of,
 };
 use super::lists::RestOfList;
 use super::memory::{MemoryLimit, consoles_in_genesis, fits, footprint};
@@ -38,6 +37,15 @@ pub struct Chain {
     bytes: u64,
     pub(super) memory: Option<MemoryLimit>,
     reads: Format,
+}
+
+/// What a chain knows of its last checkpoint.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Checkpointed {
+    /// The last entry that it covers.
+    pub(super) place: Place,
+    pub(super) covers_bytes: u64,
+    pub(super) own_bytes: u64,
 }
 
 /// An entry that can't be added to a chain.
@@ -361,10 +369,6 @@ impl Chain {
             (*place, entry.expect("it opened when it was added"))
         })
     }
-}
-
-pub(super) fn object_of(bytes: &[u8]) -> ObjectId {
-    ObjectId(blake3::hash(bytes).into())
 }
 
 /// The first of some entries, and as many more as fit in `most` bytes.

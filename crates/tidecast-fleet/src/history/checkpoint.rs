@@ -6,7 +6,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::chain::Chain;
+use super::chain::{Chain, Checkpointed};
 use super::entry::Place;
 use super::memory::fits;
 use super::seal::Seal;
@@ -28,15 +28,6 @@ pub struct Checkpoint {
     contents: Contents,
     /// The size of the entries that it covers.
     covers_bytes: u64,
-}
-
-/// What a chain knows of its last checkpoint.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Checkpointed {
-    /// The last entry that it covers.
-    pub(super) place: Place,
-    covers_bytes: u64,
-    own_bytes: u64,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -109,38 +100,4 @@ impl Chain {
 
 fn hash_of(places: impl Iterator<Item = Place>) -> [u8; 32] {
     blake3::hash(&Vec::from_iter(places.flat_map(|place| place.hash))).into()
-}
-
-/// A catalogue with the parts that its own encoding leaves out.
-pub(super) mod whole_catalogue {
-    use std::sync::Arc;
-
-    use serde::{Deserialize, Deserializer, Serialize, Serializer};
-    use tidecast_wire::catalogue::Catalogue;
-
-    pub fn serialize<S: Serializer>(catalogue: &Catalogue, to: S) -> Result<S::Ok, S::Error> {
-        // This names every field, so that nobody can add one that a checkpoint would lose.
-        let Catalogue {
-            products,
-            revoked_serials,
-            // The history has no epochs.
-            epochs: _,
-            exposed_epoch: _,
-            // The catalogue's own encoding has these.
-            edges: _,
-            ipv6_edges: _,
-            voters: _,
-            titles: _,
-            branches: _,
-            revoked: _,
-            network: _,
-            token_keys: _,
-        } = catalogue;
-        (catalogue, products, revoked_serials).serialize(to)
-    }
-
-    pub fn deserialize<'a, D: Deserializer<'a>>(from: D) -> Result<Arc<Catalogue>, D::Error> {
-        let (catalogue, products, revoked_serials) = Deserialize::deserialize(from)?;
-        Ok(Catalogue { products, revoked_serials, ..catalogue }.into())
-    }
 }

@@ -12,7 +12,7 @@ use bytes::Bytes;
 use immutable_chunkmap::set::SetS;
 use serde::{Deserialize, Serialize};
 use tidecast_wire::catalogue::Title;
-use tidecast_wire::ids::{ConsoleId, EdgeId, Name};
+use tidecast_wire::ids::{ConsoleId, EdgeId, Name, ObjectId};
 use tidecast_wire::network_map::NetworkMap;
 use tidecast_wire::time::FleetTime;
 use tidecast_wire::token::TokenKeys;
@@ -51,6 +51,11 @@ impl fmt::Debug for Place {
 /// An entry's name in the archive.
 pub fn entry_name(slot: u64) -> String {
     format!("log/{slot:020}")
+}
+
+/// The hash by which a title names an index that an appendix keeps.
+pub(super) fn object_of(index: &[u8]) -> ObjectId {
+    ObjectId(blake3::hash(index).into())
 }
 
 /// What a command knew when it sent an edit.

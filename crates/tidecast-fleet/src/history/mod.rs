@@ -33,3 +33,4 @@ mod studios;
 #[cfg(test)]
 mod tests;
 mod unfinished;
+mod whole_catalogue;

@@ -7,9 +7,9 @@ use tidecast_wire::catalogue::Catalogue;
 use tidecast_wire::ids::Name;
 use tidecast_wire::product::{Product, build_in};
 
-use super::chain::object_of;
 use super::command::Intent;
 use super::edit::Edit;
+use super::entry::object_of;
 use super::state::State;
 use crate::error::Rejection;
 

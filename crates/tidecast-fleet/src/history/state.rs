@@ -14,15 +14,14 @@ use tidecast_wire::network_map::MapChange;
 use tidecast_wire::studio::{Studio, StudioId};
 use tidecast_wire::time::FleetTime;
 
-use super::chain::object_of;
 use super::edit::Edit;
 use super::embargoes::Embargoes;
-use super::entry::{Appendix, Body, Place, Stamp, Start, Verdict, next_id};
+use super::entry::{Appendix, Body, Place, Stamp, Start, Verdict, next_id, object_of};
 use super::guard::Guard;
+use super::lists::Unfinished;
 use super::memory::{SpareMemory, map_as_consoles};
 use super::roster::Members;
 use super::since::Since;
-use super::unfinished::Unfinished;
 use crate::error::{Rejection, StrandedTitle};
 use crate::format::Format;
 
@@ -38,7 +37,7 @@ pub struct State {
     /// How many edits have been made. Unlike the head, this does not rise with a cold start.
     pub changes: u64,
     /// It has no epochs, which exist only in a group's memory.
-    #[serde(with = "super::checkpoint::whole_catalogue")]
+    #[serde(with = "super::whole_catalogue")]
     pub catalogue: Arc<Catalogue>,
     /// Changes that the catalogue's map has yet to get. There are none once it is [settled](Self::settle_map).
     pub(super) map_changes: Vec<Arc<MapChange>>,

@@ -1,20 +1,11 @@
 //! Which long lists of consoles a chain has only some parts of.
 
-use std::collections::BTreeMap;
-
-use serde::{Deserialize, Serialize};
-use tidecast_wire::ids::ConsoleId;
-
 use super::guard::Subject;
-use super::lists::RestOfList;
+use super::lists::{RestOfList, Unfinished};
 use super::state::State;
 
 /// The most lists that are remembered.
 const MOST_LISTS: usize = 16;
-
-/// The lists that a chain has begun and not finished, each by its last console, with the slot of its latest part.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub(super) struct Unfinished(BTreeMap<ConsoleId, (u64, RestOfList)>);
 
 impl State {
     /// Takes in the lists of the entry that has just been applied.

@@ -13,7 +13,7 @@ use crate::archive::{ArchiveError, ArchiveReply, ArchiveRequest};
 use crate::clock::Era;
 use crate::copy::CopyWrite;
 use crate::error::Error;
-use crate::history::checkpoint::Checkpointed;
+use crate::history::chain::Checkpointed;
 use crate::history::entry::Place;
 
 /// A node's clock, peers, disk and archive. No method may block.

@@ -59,7 +59,8 @@ pub use crate::clock::Era;
 use crate::copy::Notes;
 pub use crate::copy::{CopyBytes, CopyWrite};
 use crate::history::chain::Chain;
-pub use crate::history::checkpoint::{Checkpoint, Checkpointed};
+pub use crate::history::chain::Checkpointed;
+pub use crate::history::checkpoint::Checkpoint;
 use crate::history::memory::MemoryLimit;
 use crate::history::roster::Edge;
 

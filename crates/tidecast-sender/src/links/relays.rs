@@ -20,7 +20,7 @@ use tidecast_wire::relay::{
 use tidecast_wire::time::Time;
 use twox_hash::XxHash3_64;
 
-use super::Attachment;
+use super::attachment::Attachment;
 use crate::base::count::Count;
 use crate::base::lock::lock;
 

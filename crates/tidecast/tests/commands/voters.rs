@@ -45,12 +45,12 @@ fn an_even_number_of_voters_outlasts_the_archive_one_edge_and_each_restart_of_th
             let mut sets = fleet["voter_sets"].as_array().into_iter().flatten();
             sets.any(|set| *set == json!([0, 1, 2])) && fleet["is_settled"] == true
         };
-        for edge in 0..3 {
+        for (edge, running) in edges.iter_mut().enumerate().take(3) {
             wait_for("three seats", || (0..3).all(seats_three));
             // The seats change hands in two steps, and this takes a third.
             assert_eq!(work.start("withdraw --fleet fleet old").end().code(), Some(3));
-            edges[edge].stop(Signal::KILL);
-            edges[edge] = start(edge);
+            running.stop(Signal::KILL);
+            *running = start(edge);
             work.wait_until_serving(edge as u16);
         }
         work.run("get --fleet fleet game -o copy --unicast-only");
