@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use tidecast_console::checkpoint::{Checkpoints, Durable, Writes};
 use tidecast_console::{
-    BlockSet, Layout, ProvenBlock, ProvenSpan, Scratch, ScratchFile, Sink, SinkError, SpanWriter,
+    BlockSet, Coding, Layout, ProvenBlock, ProvenSpan, Scratch, ScratchFile, Sink, SinkError, SpanWriter,
 };
 
 use super::control::InstallControl;
@@ -23,6 +23,7 @@ pub struct UnpackingSink {
     writer: Arc<Writer>,
     checkpoints: Checkpoints,
     uses_channels: bool,
+    coding: Option<Coding>,
     repairs: u32,
 }
 
@@ -48,7 +49,7 @@ impl UnpackingSink {
         let checkpoints = Checkpoints::start(staging.clone(), staging.rows_path());
         let checkpoints = checkpoints.map_err(tidecast_console::Error::from)?;
         let writer = Arc::new(Writer { staging, writes: checkpoints.writes(), install });
-        Ok(Self { writer, checkpoints, uses_channels, repairs: 0 })
+        Ok(Self { writer, checkpoints, uses_channels, coding: None, repairs: 0 })
     }
 
     fn unpacker(&self) -> &Unpacker {
@@ -57,20 +58,18 @@ impl UnpackingSink {
 }
 
 impl Sink for UnpackingSink {
+    fn learn_coding(&mut self, coding: &Coding) {
+        self.coding = Some(*coding);
+    }
+
     fn open(&mut self, layout: &Layout) -> Result<BlockSet, SinkError> {
         let unpacker = self.unpacker();
         if layout.length() != unpacker.part().length {
             return Err(to_io(malformed("a title is not as long as its index says")).into());
         }
-        let (mut held, size) = (BlockSet::full(layout.blocks()), layout.block_size() as u64);
-        for Range { mut start, end } in unpacker.lacking() {
-            // A decode can't be lent the manifest and the table, so it has to get their rows too.
-            if start == unpacker.part().frames_at && self.uses_channels {
-                start = 0;
-            }
-            (start / size..end.div_ceil(size)).for_each(|block| _ = held.remove(block as u32));
-        }
-        Ok(held)
+        let useless = self.unpacker().useless().filter(|_| self.uses_channels);
+        let coding = self.coding.expect("it was told before it was opened");
+        Ok(held_blocks((layout, &coding), &unpacker.lacking(), useless))
     }
 
     fn write(&mut self, offset: u64, block: &ProvenBlock) -> Result<(), SinkError> {
@@ -159,7 +158,46 @@ impl Durable for Staging {
     }
 }
 
+/// The blocks that need not be fetched. A decode takes those to be at hand, so a generation that is to be decoded
+/// must bring its `useless` bytes too.
+fn held_blocks(
+    (layout, coding): (&Layout, &Coding),
+    lacking: &[Range<u64>],
+    useless: impl Iterator<Item = Range<u64>>,
+) -> BlockSet {
+    let size = layout.block_size() as u64;
+    let blocks_of = |bytes: Range<u64>| (bytes.start / size) as u32..bytes.end.div_ceil(size) as u32;
+    let mut held = BlockSet::full(layout.blocks());
+    let mut is_decoded = vec![false; coding.generations() as usize];
+    for block in lacking.iter().cloned().flat_map(blocks_of) {
+        held.remove(block);
+        is_decoded[coding.generation_of(block) as usize] = true;
+    }
+    for block in useless.flat_map(blocks_of) {
+        if is_decoded[coding.generation_of(block) as usize] {
+            held.remove(block);
+        }
+    }
+    held
+}
+
 fn to_io(error: Error) -> io::Error {
     let kind = if error.is_disk_full() { ErrorKind::StorageFull } else { ErrorKind::Other };
     io::Error::new(kind, error)
+}
+
+#[cfg(test)]
+mod tests {
+    use tidecast_console::ObjectId;
+
+    use super::*;
+
+    #[test]
+    fn useless_bytes_are_fetched_only_with_a_generation_that_lacks_others() {
+        const MIB: u64 = 1 << 20;
+        let layout = Layout::new(ObjectId([1; 32]), 90 * MIB, 18).unwrap().in_long_runs();
+        let (lacking, useless) = ([10 * MIB + 1..11 * MIB, 12 * MIB..13 * MIB], [0..100, 89 * MIB..90 * MIB]);
+        let held = held_blocks((&layout, &Coding::new(&layout)), &lacking, useless.into_iter());
+        assert!(held.complement().ranges().eq([0..1, 40..44, 48..52]));
+    }
 }

@@ -248,7 +248,8 @@ impl<'a, 's> Transaction<'a, 's> {
         });
         let (part, table) = (title.part.clone(), title.table.clone());
         let has_holes = self.site.disk.room()?.can_punch;
-        Ok(Some(Stager { part, table, build, needs, old, work, has_holes }))
+        let useful = Needs::new(&table, &build, |piece| !survey.is_kept[piece]).places;
+        Ok(Some(Stager { part, table, build, needs, useful, old, work, has_holes }))
     }
 
     /// Sees to it that frames are stored for every piece that is missing.

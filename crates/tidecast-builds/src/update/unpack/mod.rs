@@ -117,6 +117,13 @@ impl Unpacker {
         lacking
     }
 
+    /// The bytes of the title that it never needed: the manifest, the table, and frames whose pieces the folder has.
+    pub fn useless(&self) -> impl Iterator<Item = Range<u64>> {
+        let starts = [0].into_iter().chain(self.stager.useful.iter().map(|frame| frame.end));
+        let ends = self.stager.useful.iter().map(|frame| frame.start).chain([self.part().length]);
+        starts.zip(ends).map(|(start, end)| start..end).filter(|gap| !gap.is_empty())
+    }
+
     /// The room that its pieces have yet to take.
     pub fn room_needed(&self) -> u64 {
         lock(&self.state).room_needed

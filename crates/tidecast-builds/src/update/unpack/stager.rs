@@ -20,6 +20,8 @@ pub struct Stager {
     pub table: Arc<Table>,
     pub build: Arc<Manifest>,
     pub needs: Needs,
+    /// Where the frames are that give anything which the old files lack, staged or not.
+    pub useful: Vec<Range<u64>>,
     /// What the title is a patch from, unless it is the full one.
     pub old: Option<OldBuild>,
     pub work: Work,
