@@ -49,10 +49,10 @@ pub use update::{Need, Onto, Plan, Replaced, Stage, put_back};
 pub mod internals {
     pub use crate::compression::compress;
     pub use crate::disk::{
-        Advance, Change, Disk, FileStat, Folder, Marks, Proven, Room, Stat, ToHash, Traces,
+        Change, Disk, FileStat, Folder, Hashing, Marks, Proven, Room, Stat, ToHash, Traces,
         Uncopyable, User,
     };
-    pub use crate::manifest::{Draft, Kind, Manifest, PieceHash, hash_piece};
+    pub use crate::manifest::{Draft, Kind, Manifest, hash_piece};
     pub use crate::pack::{Buffers, Copy, Extent, Recipe, Table};
     pub use crate::update::{
         Labour, Outcome, PiecesTable, Record, Request, Source, Stamp, Unpacker, inquire, preload,

@@ -46,6 +46,11 @@ pub trait Durable: Send + Sync {
     /// Has the disk begin on what was written, so that the next sync finds less to wait for.
     fn start_writing(&self) {}
 
+    /// How many of so many generations may be on disk twice while the next is written, if the disk has room to spare.
+    fn most_doubles(&self, generations: usize) -> usize {
+        generations / GENERATIONS_PER_DOUBLE
+    }
+
     /// Fails if it was moved or deleted.
     fn check_in_place(&self) -> io::Result<()>;
 
@@ -120,7 +125,7 @@ impl Checkpoints {
     /// Scratch space in `file`, from which checkpoints free the rows that are released.
     pub fn attach(&self, layout: Layout, file: Arc<ScratchFile>) -> Arc<dyn Scratch> {
         lock(&self.shared.state).scratch = Some(file.clone());
-        let most_doubles = file.symbols().len() / GENERATIONS_PER_DOUBLE;
+        let most_doubles = self.shared.blocks.most_doubles(file.symbols().len());
         Arc::new(CheckpointedScratch {
             layout,
             file,

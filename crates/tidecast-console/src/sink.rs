@@ -96,6 +96,11 @@ pub trait SpanWriter: Send + Sync {
     /// page of memory.
     fn write_span(&self, span: &ProvenSpan<'_>) -> io::Result<()>;
 
+    /// On how many threads at most it wants spans at once.
+    fn most_threads(&self) -> usize {
+        usize::MAX
+    }
+
     /// Stores a whole generation, for a writer that takes its spans in an order of its own. Returns
     /// the spans that it has stored. Any that are left out count as spoiled, and are fetched again.
     fn write_generation(&self, decoded: &DecodedGeneration<'_>) -> io::Result<Vec<u32>> {

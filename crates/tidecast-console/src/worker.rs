@@ -247,7 +247,7 @@ impl Shift {
             generation,
             solved,
             spans: &spans,
-            threads: &|work| self.spread(work),
+            threads: &|work| self.spread_over(self.writing_threads(), work),
             is_stopped: &|| !has_dropped_rows && self.is_stopped(),
         };
         let stored = match &self.inputs.writer {
@@ -301,6 +301,11 @@ impl Shift {
         let copy = |block| span.block(block, lock(&self.spare).pop().unwrap_or_default());
         self.deliver(Yield::Blocks(span.blocks().map(copy).collect()));
         Ok(())
+    }
+
+    fn writing_threads(&self) -> usize {
+        let wanted = self.inputs.writer.as_ref().map_or(usize::MAX, |writer| writer.most_threads());
+        wanted.clamp(1, self.inputs.threads)
     }
 
     /// Runs `work` on every thread at once. One that can't be started leaves more to the others.

@@ -1,4 +1,4 @@
-//! Asks a file system whether a file shares its blocks, as after `cp` or a snapshot on XFS or Btrfs.
+//! Asks a file system where a file's blocks are.
 
 use std::fs::File;
 
@@ -32,19 +32,29 @@ struct Extent {
     padding: [u32; 3],
 }
 
-/// A file system that can't tell is taken to share nothing.
-#[allow(unsafe_code, reason = "no library wraps this call")]
+/// Where its first block is on the disk, or 0 if the file system can't tell.
+pub fn first_place(file: &File) -> u64 {
+    ask(file, 0, &mut Request { room: 1, ..Request::default() }).first().map_or(0, |it| it.physical)
+}
+
+/// Whether it shares any, as after `cp` or a snapshot on XFS or Btrfs. A file system that can't tell shares none.
 pub fn are_shared(file: &File) -> bool {
     let mut start = 0;
     loop {
-        let mut request =
-            Request { start, length: u64::MAX, room: AT_ONCE as u32, ..Request::default() };
-        // SAFETY: this is the kernel's `struct fiemap`, and it fills no more extents than `room`.
-        let asked = unsafe { ioctl(file, Updater::<FIEMAP, _>::new(&mut request)) };
-        match &request.extents[..asked.map_or(0, |()| request.found as usize)] {
+        match ask(file, start, &mut Request { room: AT_ONCE as u32, ..Request::default() }) {
             extents if extents.iter().any(|it| it.flags & SHARED != 0) => return true,
             [.., last] if last.start + last.length > start => start = last.start + last.length,
             _ => return false,
         }
     }
+}
+
+/// The extents from `start` on, as many as the request has room for.
+#[allow(unsafe_code, reason = "no library wraps this call")]
+fn ask<'r>(file: &File, start: u64, request: &'r mut Request) -> &'r [Extent] {
+    assert!(request.room as usize <= AT_ONCE);
+    (request.start, request.length) = (start, u64::MAX);
+    // SAFETY: this is the kernel's `struct fiemap`, and it fills no more extents than `room`.
+    let asked = unsafe { ioctl(file, Updater::<FIEMAP, _>::new(request)) };
+    &request.extents[..asked.map_or(0, |()| request.found as usize)]
 }

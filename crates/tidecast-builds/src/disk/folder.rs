@@ -19,14 +19,15 @@ use twox_hash::XxHash3_64;
 use super::copies::{self, Uncopyable};
 use super::moves::{self, move_if_free};
 use super::operations::{
-    Advance, Change, Disk, FileStat, GoOn, Marks, Proven, Room, Stat, ToHash, Traces, User,
+    Change, Disk, FileStat, GoOn, Hashing, Marks, Proven, Room, Stat, ToHash, Traces, User,
 };
 use super::parents::Parents;
 use super::queue::ReadQueue;
+use super::read_back::Reading;
 use super::records::{self, RECORD, if_present};
-use super::{extents, read_back, users, writing};
+use super::{extents, users, writing};
 use crate::error::{Error, Result, cant};
-use crate::manifest::{PieceHash, WORK, parent};
+use crate::manifest::{WORK, parent};
 
 /// How many files stay open, since one that was just used tends to be used again.
 const OPEN_FILES: usize = 8;
@@ -367,21 +368,17 @@ impl Disk for Folder {
         }
     }
 
-    fn hash_files(
-        &mut self,
-        files: &[ToHash],
-        advance: Advance,
-    ) -> Result<Vec<Option<Vec<PieceHash>>>> {
+    fn hash_files(&mut self, files: Vec<ToHash>) -> Result<Hashing> {
         let bytes: u64 = files.iter().map(|file| file.size).sum();
         let is_worth_it = files.len() > SYNCED_SINGLY || bytes > QUEUED_BYTES;
         let Some(Ok(queue)) = (is_worth_it && self.is_local).then(ReadQueue::new) else {
-            return Ok(vec![None; files.len()]);
+            return Ok(Box::new(std::iter::empty()));
         };
-        for file in files {
+        for file in &files {
             self.note_change(&file.path);
         }
         self.sync_dirty().map_err(cant("sync", self.path.display()))?;
-        read_back::hash_files((&mut self.parents, queue), files, advance)
+        Ok(Box::new(Reading::new(Parents::beneath(self.parents.top().clone()), queue, files)))
     }
 
     fn adopt(&mut self, path: &str) {

@@ -16,8 +16,8 @@ mod writing;
 pub use copies::Uncopyable;
 pub use folder::Folder;
 pub use operations::{
-    Advance, Change, Disk, FileStat, GoOn, Marks, PAGE, Proven, Room, Stat, ToHash, Traces, User,
-    Walk, is_folder, read_stream, remove_all,
+    Change, Disk, FileStat, GoOn, Hashed, Hashing, Marks, PAGE, Proven, Room, Stat, ToHash, Traces,
+    User, Walk, is_folder, read_stream, remove_all,
 };
 pub use records::RECORD_MAGIC;
 pub use spare::{Spare, aside};

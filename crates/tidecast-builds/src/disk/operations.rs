@@ -24,13 +24,9 @@ pub trait Disk {
     /// Syncs a file, and opens it to be read from the disk itself. It is `None` if it can't be opened.
     fn prove(&mut self, path: &str) -> Result<Option<Proven>>;
     /// Does as [`Self::prove`] for many files at once, and hashes their pieces, if the disk has a quicker way for that.
-    /// A file has `None` if it must be proven by itself. It calls `advance` with the bytes that it has read.
-    fn hash_files(
-        &mut self,
-        files: &[ToHash],
-        _advance: Advance,
-    ) -> Result<Vec<Option<Vec<PieceHash>>>> {
-        Ok(vec![None; files.len()])
+    /// It gives them in any order. A file that it leaves out must be proven by itself.
+    fn hash_files(&mut self, _files: Vec<ToHash>) -> Result<Hashing> {
+        Ok(Box::new(std::iter::empty()))
     }
     /// Has the next sync cover this file or folder, whoever changed it.
     fn adopt(&mut self, path: &str);
@@ -73,8 +69,17 @@ pub struct Traces {
 /// Says whether something that takes long should go on.
 pub type GoOn<'a> = &'a mut dyn FnMut() -> bool;
 
-/// Takes a count of bytes that are done, and fails if the work should end.
-pub type Advance<'a> = &'a mut dyn FnMut(u64) -> Result<()>;
+/// Files that are being hashed, in short steps. The disk may be used between those.
+pub type Hashing = Box<dyn Iterator<Item = Result<Hashed>>>;
+
+/// One of those steps.
+#[derive(Default)]
+pub struct Hashed {
+    /// How many bytes it has read.
+    pub bytes: u64,
+    /// The files that it has finished, by their places in the list, with the hashes of their pieces.
+    pub files: Vec<(usize, Vec<PieceHash>)>,
+}
 
 /// A regular file.
 pub struct ToHash {

@@ -1,6 +1,6 @@
 //! Hashes many synced files as the disk itself has them, at the disk's own speed.
 
-use std::collections::VecDeque;
+use std::collections::{HashMap, VecDeque};
 use std::fs::File;
 use std::io;
 use std::rc::Rc;
@@ -8,80 +8,156 @@ use std::rc::Rc;
 use rustix::fs::{AtFlags, FileType, Mode, OFlags, SeekFrom, StatxFlags, openat, seek, statx};
 use rustix::io::Errno;
 
-use super::operations::{Advance, PAGE, ToHash};
+use super::extents;
+use super::operations::{Hashed, PAGE, ToHash};
 use super::parents::Parents;
 use super::queue::{BATCH_BYTES, BATCH_READS, Read, ReadQueue};
 use crate::error::{Result, cant};
 use crate::manifest::{PIECE, PieceHash, hash_piece};
 
-/// A piece of a file, by the file's place in the list.
+/// Each step finds this many files' places, or reads one batch.
+const PLACES_AT_ONCE: usize = 1024;
+
+/// A file that can't be read in this way, for whatever reason, is left out.
+pub struct Reading {
+    parents: Parents,
+    queue: ReadQueue,
+    files: Vec<ToHash>,
+    /// Where each file starts on the disk, with its number. Once all are known, the next to be read is the last.
+    places: Vec<(u64, usize)>,
+    placed: usize,
+    /// The file whose pieces are being asked for, with the offset of the next.
+    current: Option<(Opened, u64)>,
+    submitted: VecDeque<Vec<Piece>>,
+    /// By their numbers, the files that are open or have reads under way.
+    begun: HashMap<usize, Begun>,
+    hashed: Hashed,
+    hash_of_hole: Option<PieceHash>,
+}
+
+struct Opened {
+    number: usize,
+    file: Rc<File>,
+    may_have_holes: bool,
+}
+
+struct Begun {
+    hashes: Vec<PieceHash>,
+    lacking: usize,
+}
+
 struct Piece {
     file: usize,
     offset: u64,
     length: usize,
 }
 
-struct Reading<'a> {
-    queue: ReadQueue,
-    /// The batch that is being made up, and the room that it takes.
-    next: (Vec<(Rc<File>, Piece)>, usize),
-    submitted: VecDeque<Vec<Piece>>,
-    hashes: Vec<Option<Vec<PieceHash>>>,
-    advance: Advance<'a>,
+impl Iterator for Reading {
+    type Item = Result<Hashed>;
+
+    fn next(&mut self) -> Option<Self::Item> {
+        if self.placed < self.files.len() {
+            self.find_places();
+            return Some(Ok(Hashed::default()));
+        }
+        self.fill_queue();
+        if self.submitted.is_empty() {
+            return None;
+        }
+        let outcome = self.finish_oldest();
+        // The disk goes on while the caller is busy.
+        self.fill_queue();
+        Some(outcome.map(|()| std::mem::take(&mut self.hashed)))
+    }
 }
 
-/// The hashes of each file's pieces. A file has none if it could not be read in this way, for whatever reason.
-pub fn hash_files(
-    (parents, queue): (&mut Parents, ReadQueue),
-    files: &[ToHash],
-    advance: Advance,
-) -> Result<Vec<Option<Vec<PieceHash>>>> {
-    let (next, submitted) = Default::default();
-    let mut reading = Reading { queue, next, submitted, hashes: Vec::new(), advance };
-    let mut hash_of_hole = None;
-    for (number, ToHash { path, size }) in files.iter().enumerate() {
-        let opened = open(parents, path).ok().flatten();
-        reading.hashes.push(opened.as_ref().map(|_| vec![[0; 16]; size.div_ceil(PIECE) as usize]));
-        let Some(Opened { file, may_have_holes }) = opened else { continue };
-        for offset in (0..*size).step_by(PIECE as usize) {
-            let piece = Piece { file: number, offset, length: PIECE.min(size - offset) as usize };
-            if may_have_holes && offset + PIECE < *size && is_hole(&file, offset) {
-                let zeros = || hash_piece(&vec![0; PIECE as usize]);
-                reading.note(&piece, Some(*hash_of_hole.get_or_insert_with(zeros)));
-                (reading.advance)(PIECE)?;
-            } else {
-                reading.add(&file, piece)?;
+impl Reading {
+    pub fn new(parents: Parents, queue: ReadQueue, files: Vec<ToHash>) -> Self {
+        let (places, placed, current, submitted, begun, hashed, hash_of_hole) = Default::default();
+        Self {
+            parents,
+            queue,
+            files,
+            places,
+            placed,
+            current,
+            submitted,
+            begun,
+            hashed,
+            hash_of_hole,
+        }
+    }
+
+    /// In any other order, a hard disk would spend a third of its time on seeks.
+    fn find_places(&mut self) {
+        for number in (self.placed..self.files.len()).take(PLACES_AT_ONCE) {
+            let file = open(&mut self.parents, &self.files[number].path);
+            self.places.push((file.map_or(0, |file| extents::first_place(&file)), number));
+            self.placed += 1;
+        }
+        if self.placed == self.files.len() {
+            self.places.sort_unstable_by(|one, other| other.cmp(one));
+        }
+    }
+
+    fn fill_queue(&mut self) {
+        while !self.queue.is_full() && (self.current.is_some() || !self.places.is_empty()) {
+            let (mut batch, mut room) = (Vec::new(), BATCH_BYTES);
+            while batch.len() < BATCH_READS
+                && let Some((file, piece)) = self.next_piece(room)
+            {
+                room -= piece.length.next_multiple_of(PAGE);
+                batch.push((file, piece));
+            }
+            let reads =
+                batch.iter().map(|(file, it)| Read { file, offset: it.offset, length: it.length });
+            self.queue.submit(&Vec::from_iter(reads));
+            self.submitted.push_back(batch.into_iter().map(|(_, piece)| piece).collect());
+        }
+    }
+
+    /// The next that must be read, if it fits in so many bytes.
+    fn next_piece(&mut self, room: usize) -> Option<(Rc<File>, Piece)> {
+        loop {
+            let Some((opened, offset)) = &mut self.current else {
+                let (_, number) = self.places.pop()?;
+                self.begin(number);
+                continue;
+            };
+            let size = self.files[opened.number].size;
+            let length = PIECE.min(size - *offset) as usize;
+            if length > room {
+                return None;
+            }
+            let (file, piece) =
+                (opened.file.clone(), Piece { file: opened.number, offset: *offset, length });
+            *offset += length as u64;
+            let is_hole =
+                opened.may_have_holes && length as u64 == PIECE && is_hole(&file, piece.offset);
+            if *offset == size {
+                self.current = None;
+            }
+            if !is_hole {
+                return Some((file, piece));
+            }
+            let hash = *self.hash_of_hole.get_or_insert_with(|| hash_piece(&vec![0; length]));
+            self.note(&piece, Some(hash));
+        }
+    }
+
+    fn begin(&mut self, number: usize) {
+        let ToHash { path, size } = &self.files[number];
+        let Ok(Some(opened)) = open(&mut self.parents, path).and_then(|it| examine(number, it))
+        else {
+            return;
+        };
+        match size.div_ceil(PIECE) as usize {
+            0 => self.hashed.files.push((number, Vec::new())),
+            lacking => {
+                self.begun.insert(number, Begun { hashes: vec![[0; 16]; lacking], lacking });
+                self.current = Some((opened, 0));
             }
         }
-    }
-    reading.submit()?;
-    while !reading.submitted.is_empty() {
-        reading.finish_oldest()?;
-    }
-    Ok(reading.hashes)
-}
-
-impl Reading<'_> {
-    fn add(&mut self, file: &Rc<File>, piece: Piece) -> Result<()> {
-        let room = piece.length.next_multiple_of(PAGE);
-        if self.next.0.len() == BATCH_READS || self.next.1 + room > BATCH_BYTES {
-            self.submit()?;
-        }
-        self.next.0.push((file.clone(), piece));
-        self.next.1 += room;
-        Ok(())
-    }
-
-    fn submit(&mut self) -> Result<()> {
-        if self.queue.is_full() {
-            self.finish_oldest()?;
-        }
-        let (batch, _) = std::mem::take(&mut self.next);
-        let reads =
-            batch.iter().map(|(file, it)| Read { file, offset: it.offset, length: it.length });
-        self.queue.submit(&Vec::from_iter(reads));
-        self.submitted.push_back(batch.into_iter().map(|(_, piece)| piece).collect());
-        Ok(())
     }
 
     fn finish_oldest(&mut self) -> Result<()> {
@@ -90,39 +166,45 @@ impl Reading<'_> {
         finished.map_err(cant("read back", "."))?;
         let pieces = self.submitted.pop_front().expect("the queue had it too");
         pieces.iter().zip(hashes).for_each(|(piece, hash)| self.note(piece, hash));
-        (self.advance)(pieces.iter().map(|piece| piece.length as u64).sum())
+        Ok(())
     }
 
     fn note(&mut self, piece: &Piece, hash: Option<PieceHash>) {
-        match (&mut self.hashes[piece.file], hash) {
-            (Some(hashes), Some(hash)) => hashes[(piece.offset / PIECE) as usize] = hash,
-            (hashes, _) => *hashes = None,
+        self.hashed.bytes += piece.length as u64;
+        let (Some(begun), Some(hash)) = (self.begun.get_mut(&piece.file), hash) else {
+            self.begun.remove(&piece.file);
+            return;
+        };
+        begun.hashes[(piece.offset / PIECE) as usize] = hash;
+        begun.lacking -= 1;
+        if begun.lacking == 0 {
+            self.hashed
+                .files
+                .extend(self.begun.remove(&piece.file).map(|it| (piece.file, it.hashes)));
         }
     }
 }
 
-struct Opened {
-    file: Rc<File>,
-    may_have_holes: bool,
+fn open(parents: &mut Parents, path: &str) -> io::Result<File> {
+    let (folder, name) = parents.of(path)?;
+    // Without NONBLOCK, a pipe in the file's place would hold this up for ever.
+    let flags = OFlags::DIRECT | OFlags::NOFOLLOW | OFlags::NONBLOCK | OFlags::CLOEXEC;
+    Ok(openat(&*folder, name, OFlags::RDONLY | flags, Mode::empty())?.into())
 }
 
 /// It is `None` unless the file system says that direct reads of the file reach the disk. Some serve them from the
 /// cache, as ext4 does with `data=journal`.
-fn open(parents: &mut Parents, path: &str) -> io::Result<Option<Opened>> {
-    let (folder, name) = parents.of(path)?;
-    // Without NONBLOCK, a pipe in the file's place would hold this up for ever.
-    let flags = OFlags::DIRECT | OFlags::NOFOLLOW | OFlags::NONBLOCK | OFlags::CLOEXEC;
-    let file = File::from(openat(&*folder, name, OFlags::RDONLY | flags, Mode::empty())?);
+fn examine(number: usize, file: File) -> io::Result<Option<Opened>> {
     let asked = StatxFlags::TYPE | StatxFlags::SIZE | StatxFlags::BLOCKS | StatxFlags::DIOALIGN;
     let found = statx(&file, "", AtFlags::EMPTY_PATH, asked)?;
     let is_direct = StatxFlags::from_bits_retain(found.stx_mask).contains(asked)
         && FileType::from_raw_mode(found.stx_mode.into()).is_file()
         && (1..=PAGE as u32).contains(&found.stx_dio_offset_align);
     let may_have_holes = found.stx_blocks * 512 < found.stx_size;
-    Ok(is_direct.then(|| Opened { file: file.into(), may_have_holes }))
+    Ok(is_direct.then(|| Opened { number, file: file.into(), may_have_holes }))
 }
 
-/// Whether the whole piece at this offset was never written, and the file goes on after it.
+/// Whether the file has the whole piece at this offset, and it was never written.
 fn is_hole(file: &File, offset: u64) -> bool {
     match seek(file, SeekFrom::Data(offset)) {
         Ok(data) => data >= offset + PIECE,

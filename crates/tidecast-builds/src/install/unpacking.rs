@@ -7,7 +7,8 @@ use std::sync::Arc;
 
 use tidecast_console::checkpoint::{Checkpoints, Durable, Writes};
 use tidecast_console::{
-    BlockSet, Coding, Layout, ProvenBlock, ProvenSpan, Scratch, ScratchFile, Sink, SinkError, SpanWriter,
+    BlockSet, Coding, Layout, ProvenBlock, ProvenSpan, Scratch, ScratchFile, Sink, SinkError,
+    SpanWriter,
 };
 
 use super::control::InstallControl;
@@ -128,6 +129,11 @@ impl Writer {
 }
 
 impl SpanWriter for Writer {
+    /// More threads than the unpacker can use would only wait with their spans, and leave more frames half made.
+    fn most_threads(&self) -> usize {
+        self.staging.unpacker.most_threads()
+    }
+
     fn write_span(&self, span: &ProvenSpan<'_>) -> io::Result<()> {
         let layout = span.layout();
         self.write(layout, layout.block_range(span.blocks().start).start, span.data())
@@ -143,6 +149,11 @@ impl Staging {
 impl Durable for Staging {
     fn sync(&self) -> io::Result<()> {
         self.unpacker.save(&mut self.folder.reader()).map_err(to_io)
+    }
+
+    /// A sync of thousands of files takes as long as several decodes.
+    fn most_doubles(&self, _: usize) -> usize {
+        8
     }
 
     fn check_in_place(&self) -> io::Result<()> {
@@ -166,7 +177,8 @@ fn held_blocks(
     useless: impl Iterator<Item = Range<u64>>,
 ) -> BlockSet {
     let size = layout.block_size() as u64;
-    let blocks_of = |bytes: Range<u64>| (bytes.start / size) as u32..bytes.end.div_ceil(size) as u32;
+    let blocks_of =
+        |bytes: Range<u64>| (bytes.start / size) as u32..bytes.end.div_ceil(size) as u32;
     let mut held = BlockSet::full(layout.blocks());
     let mut is_decoded = vec![false; coding.generations() as usize];
     for block in lacking.iter().cloned().flat_map(blocks_of) {
@@ -196,7 +208,8 @@ mod tests {
     fn useless_bytes_are_fetched_only_with_a_generation_that_lacks_others() {
         const MIB: u64 = 1 << 20;
         let layout = Layout::new(ObjectId([1; 32]), 90 * MIB, 18).unwrap().in_long_runs();
-        let (lacking, useless) = ([10 * MIB + 1..11 * MIB, 12 * MIB..13 * MIB], [0..100, 89 * MIB..90 * MIB]);
+        let (lacking, useless) =
+            ([10 * MIB + 1..11 * MIB, 12 * MIB..13 * MIB], [0..100, 89 * MIB..90 * MIB]);
         let held = held_blocks((&layout, &Coding::new(&layout)), &lacking, useless.into_iter());
         assert!(held.complement().ranges().eq([0..1, 40..44, 48..52]));
     }

@@ -2,17 +2,18 @@
 //!
 //! A commit that was cut short is taken up again after a new survey.
 
+use std::collections::VecDeque;
 use std::ops::Range;
 
 use super::guard::is_in_work;
 use super::keeping::is_unreadable;
 use super::room::bytes_of;
-use super::site::Site;
+use super::site::{Site, Step};
 use super::source::{Labour, Stage};
 use super::survey::{Standing, Survey};
 use super::unread;
 use super::work::Work;
-use crate::disk::{Change, Disk, Stat};
+use crate::disk::{Change, Disk, FileStat, Stat};
 use crate::error::{Error, Result};
 use crate::manifest::{Entry, Kind, Manifest, PIECE};
 
@@ -36,49 +37,54 @@ impl Commit<'_, '_> {
             stays[file.number] = self.gather(file, &mut copied)?;
         }
         self.site.disk.sync()?;
-        let finished = |site: &Site, file: Entry| match stays[file.number] {
-            true => self.survey.old(site, file.path),
-            false => self.work.staged(file),
-        };
-        let files = wrong().filter(|entry| entry.kind.is_file());
-        let places = Vec::from_iter(files.map(|file| (file, finished(self.site, file))));
-        self.read_back(places)?;
         for folder in self.survey.dropped.iter().rev() {
             // It stays if the player has something in it, or mounted on it.
             let _harms_no_build = self.site.disk.change(folder, Change::RemoveIfEmpty);
         }
+        let (mut files, mut places) = (Vec::new(), Vec::new());
         for entry in wrong() {
-            self.site.advance_by_entry()?;
-            match self.put(entry, &finished(self.site, entry)) {
-                Err(_) if self.site.disk.stat(entry.path)?.is_some() => {
-                    return Err(Error::Changed(entry.path.into()));
-                }
-                // The next round makes it elsewhere.
-                Err(error) if is_unreadable(&error) => {
-                    return Err(Error::Changed(entry.path.into()));
-                }
-                outcome => outcome?,
+            let place = match stays[entry.number] {
+                true => self.survey.old(self.site, entry.path),
+                false => self.work.staged(entry),
+            };
+            if !entry.kind.is_file()
+                || unread::read_back(self.site, (self.target, self.survey), (entry, &place))?
+            {
+                self.put(entry, &place, None)?;
+            } else if let Some(Stat::File(found)) = self.site.disk.stat(&place)? {
+                files.push(entry.number);
+                places.push((place, found));
+            } else {
+                return Err(Error::Changed(entry.path.into()));
             }
         }
+        self.prove_and_put(&files, &places)?;
         set_modes(self.site, self.target, self.survey)
     }
 
-    /// Fails unless the disk has each file's bytes at the path beside it.
-    fn read_back(&mut self, places: Vec<(Entry, String)>) -> Result<()> {
-        let (mut files, mut found) = (Vec::new(), Vec::new());
-        for (file, path) in places {
-            if unread::read_back(self.site, (self.target, self.survey), (file, &path))? {
-                continue;
+    /// Reads back the files with these numbers, from their places, and gives each its name once it is proven.
+    fn prove_and_put(&mut self, files: &[usize], places: &[(String, FileStat)]) -> Result<()> {
+        let (mut reading, mut proven) = (self.site.begin_reading(places)?, VecDeque::new());
+        let (mut unnamed, mut unread) =
+            (files.len(), places.iter().map(|it| it.1.size).sum::<u64>());
+        while unnamed > 0 {
+            let mut due = unnamed;
+            if let Some(Step { bytes, files: read }) = self.site.read_on(&mut reading)? {
+                for (at, hashes) in read {
+                    let file = self.target.entry(files[at]);
+                    if *hashes != self.target.hashes()[file.piece_numbers()] {
+                        return Err(Error::Changed(file.path.into()));
+                    }
+                    proven.push_back(at);
+                }
+                // Names keep pace with bytes, so that the many small files get theirs while the disk reads long ones.
+                due = (unnamed as u64 * bytes).div_ceil(unread.max(1)) as usize;
+                unread = unread.saturating_sub(bytes);
             }
-            let Some(Stat::File(stat)) = self.site.disk.stat(&path)? else {
-                return Err(Error::Changed(file.path.into()));
-            };
-            files.push(file);
-            found.push((path, stat));
-        }
-        for (file, hashes) in files.iter().zip(self.site.fresh_hashes_of_all(&found)?) {
-            if *hashes != self.target.hashes()[file.piece_numbers()] {
-                return Err(Error::Changed(file.path.into()));
+            for at in proven.drain(..due.min(proven.len())) {
+                let (place, found) = &places[at];
+                self.put(self.target.entry(files[at]), place, Some(found.mode))?;
+                unnamed -= 1;
             }
         }
         Ok(())
@@ -87,8 +93,11 @@ impl Commit<'_, '_> {
     /// Brings a file's pieces together in the old file or the staged one.
     /// Returns whether that is the old one. `copied` has the originals that are not freed yet.
     fn gather(&mut self, file: Entry, copied: &mut Vec<(String, Range<u64>)>) -> Result<bool> {
-        let (old, staged) = (self.survey.old(self.site, file.path), self.work.staged(file));
         let kept = bytes_of(file, |piece| self.survey.is_kept[piece]);
+        if kept == 0 && file.kind.size() > 0 {
+            return Ok(false);
+        }
+        let (old, staged) = (self.survey.old(self.site, file.path), self.work.staged(file));
         let may_change = kept > 0
             && is_in_work(&old)
             && matches!(self.site.disk.stat(&old)?, Some(Stat::File(old)) if !old.is_shared);
@@ -120,15 +129,25 @@ impl Commit<'_, '_> {
         Ok(stays)
     }
 
-    /// It fails if anything has taken the name meanwhile.
-    fn put(&mut self, entry: Entry, finished: &str) -> Result<()> {
-        match entry.kind {
+    /// `known_mode` is that of the finished file. It fails if anything has taken the name meanwhile.
+    fn put(&mut self, entry: Entry, finished: &str, known_mode: Option<u16>) -> Result<()> {
+        self.site.advance_by_entry()?;
+        let outcome = match entry.kind {
             Kind::Folder { .. } => self.site.disk.change(entry.path, Change::MakeFolder),
             Kind::Link { target } => self.site.disk.change(entry.path, Change::Link(target)),
-            Kind::File { mode, .. } => {
-                set_mode(self.site, finished, mode)?;
-                self.site.rearrange(finished, Change::MoveTo(entry.path))
+            Kind::File { mode, .. } => match known_mode == Some(mode) {
+                true => Ok(()),
+                false => set_mode(self.site, finished, mode),
             }
+            .and_then(|()| self.site.rearrange(finished, Change::MoveTo(entry.path))),
+        };
+        match outcome {
+            Err(_) if self.site.disk.stat(entry.path)?.is_some() => {
+                Err(Error::Changed(entry.path.into()))
+            }
+            // The next round makes it elsewhere.
+            Err(error) if is_unreadable(&error) => Err(Error::Changed(entry.path.into())),
+            outcome => outcome,
         }
     }
 }

@@ -1,10 +1,12 @@
 //! The disk as an update may use it. No byte can be written, freed or deleted outside the work folder.
 
+use std::borrow::Cow;
+
 use super::quick::Glance;
 use super::spelling::Spelling;
-use crate::disk::{Advance, Change, Disk, GoOn, Proven, Room, Spare, Stat, ToHash, Traces, User};
+use crate::disk::{Change, Disk, GoOn, Hashing, Proven, Room, Spare, Stat, ToHash, Traces, User};
 use crate::error::Result;
-use crate::manifest::{Manifest, PieceHash, WORK};
+use crate::manifest::{Manifest, WORK};
 
 pub struct Guard<'a> {
     disk: &'a mut dyn Disk,
@@ -62,14 +64,13 @@ impl Disk for Guard<'_> {
         self.disk.prove(&self.spelling.of(path))
     }
 
-    fn hash_files(
-        &mut self,
-        files: &[ToHash],
-        advance: Advance,
-    ) -> Result<Vec<Option<Vec<PieceHash>>>> {
-        let spelled =
-            files.iter().map(|it| ToHash { path: self.spelling.of(&it.path).into(), ..*it });
-        self.disk.hash_files(&Vec::from_iter(spelled), advance)
+    fn hash_files(&mut self, mut files: Vec<ToHash>) -> Result<Hashing> {
+        for file in &mut files {
+            if let Cow::Owned(spelled) = self.spelling.of(&file.path) {
+                file.path = spelled;
+            }
+        }
+        self.disk.hash_files(files)
     }
 
     fn adopt(&mut self, folder: &str) {

@@ -1,6 +1,8 @@
 //! What every part of an update works with: the folder, the fleet, and the hashes of the files read so far.
 
 use std::collections::{BTreeMap, HashMap};
+use std::iter::Fuse;
+use std::ops::Range;
 use std::rc::Rc;
 
 use tidecast_wire::ids::Name;
@@ -11,7 +13,7 @@ use super::quick::{Glance, Stamps};
 use super::record::Stamp;
 use super::source::{Labour, Source, Stage};
 use super::unpack::Unpacker;
-use crate::disk::{Change, Disk, FileStat, Proven, Stat, ToHash};
+use crate::disk::{Change, Disk, FileStat, Hashed, Hashing, Proven, Stat, ToHash};
 use crate::error::Result;
 use crate::manifest::{BuildId, PIECE, PieceHash, hash_piece};
 
@@ -43,6 +45,21 @@ pub struct Site<'a> {
     partly_seen: HashMap<PieceHash, (u64, PartlySeen)>,
     buffer: Vec<u8>,
     progress: Progress,
+}
+
+/// Many files that are being read from the disk itself.
+pub struct Reading<'f> {
+    files: &'f [(String, FileStat)],
+    quick: Fuse<Hashing>,
+    is_read: Vec<bool>,
+    /// The numbers among which to look next for a file that the quick way has left out.
+    singly: Range<usize>,
+}
+
+/// The bytes that were just read, and the files that they have finished, by their places in the list.
+pub struct Step {
+    pub bytes: u64,
+    pub files: Vec<(usize, Hashes)>,
 }
 
 /// How many bytes of a stage are done.
@@ -201,18 +218,41 @@ impl<'a> Site<'a> {
 
     /// [`Self::fresh_hashes`] of many files, which is far quicker than one at a time.
     pub fn fresh_hashes_of_all(&mut self, files: &[(String, FileStat)]) -> Result<Vec<Hashes>> {
+        let (mut reading, mut all) =
+            (self.begin_reading(files)?, vec![Hashes::default(); files.len()]);
+        while let Some(step) = self.read_on(&mut reading)? {
+            step.files.into_iter().for_each(|(number, hashes)| all[number] = hashes);
+        }
+        Ok(all)
+    }
+
+    /// The same in [steps](Self::read_on), for a caller that has other work to do while the disk reads.
+    pub fn begin_reading<'f>(&mut self, files: &'f [(String, FileStat)]) -> Result<Reading<'f>> {
         let list =
             files.iter().map(|(path, found)| ToHash { path: path.clone(), size: found.size });
-        let mut advance = |bytes| self.progress.advance(self.source, bytes);
-        let quick = self.disk.hash_files(&Vec::from_iter(list), &mut advance)?;
-        let each = |((path, found), hashes): (&(String, FileStat), Option<Vec<PieceHash>>)| {
-            let Some(hashes) = hashes.map(Hashes::from) else {
-                return self.fresh_hashes(path, *found);
-            };
-            self.seen.insert(self.key(path), (found.stamp, hashes.clone()));
-            Ok(hashes)
+        let quick = self.disk.hash_files(list.collect())?.fuse();
+        Ok(Reading { files, quick, is_read: vec![false; files.len()], singly: 0..files.len() })
+    }
+
+    /// It is `None` once every file has been given.
+    pub fn read_on(&mut self, reading: &mut Reading) -> Result<Option<Step>> {
+        if let Some(Hashed { bytes, files }) = reading.quick.next().transpose()? {
+            let files = Vec::from_iter(files.into_iter().map(|(at, it)| (at, Hashes::from(it))));
+            for (number, hashes) in &files {
+                let (path, found) = &reading.files[*number];
+                self.seen.insert(self.key(path), (found.stamp, hashes.clone()));
+                reading.is_read[*number] = true;
+            }
+            return self.advance(bytes).map(|()| Some(Step { bytes, files }));
+        }
+        let Some(number) = reading.singly.find(|number| !reading.is_read[*number]) else {
+            return Ok(None);
         };
-        files.iter().zip(quick).map(each).collect()
+        let (path, found) = &reading.files[number];
+        Ok(Some(Step {
+            bytes: found.size,
+            files: vec![(number, self.fresh_hashes(path, *found)?)],
+        }))
     }
 
     /// Reads many files, so that [`Self::hashes`] need not. They must be synced before they count as proven.

@@ -8,8 +8,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use tidecast_builds::internals::{
-    Advance, Change, Disk, PieceHash, Proven, Request, Room, Source, Stat, ToHash, Traces,
-    Unpacker, User, inquire, preload, update,
+    Change, Disk, Hashing, Proven, Request, Room, Source, Stat, ToHash, Traces, Unpacker, User,
+    inquire, preload, update,
 };
 use tidecast_builds::{Error, Index, Part, Plan, Replaced, Stage};
 use tidecast_console::{Name, Refusal};
@@ -222,17 +222,12 @@ impl<D: Disk> Disk for Shared<'_, '_, D> {
         }))
     }
 
-    fn hash_files(
-        &mut self,
-        files: &[ToHash],
-        _: Advance,
-    ) -> Result<Vec<Option<Vec<PieceHash>>>, Error> {
+    fn hash_files(&mut self, files: Vec<ToHash>) -> Result<Hashing, Error> {
         let mut player = self.0.borrow_mut();
         let count = player.costs.proven.clone();
-        player.disk.hash_files(files, &mut |bytes| {
-            count.fetch_add(bytes as usize, Relaxed);
-            Ok(())
-        })
+        Ok(Box::new(player.disk.hash_files(files)?.inspect(move |step| {
+            count.fetch_add(step.as_ref().map_or(0, |it| it.bytes as usize), Relaxed);
+        })))
     }
 
     fn write_past_cache(&mut self, path: &str, offset: u64, bytes: &[u8]) -> Result<(), Error> {

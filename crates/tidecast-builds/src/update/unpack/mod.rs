@@ -25,7 +25,7 @@ use crate::index::Part;
 use crate::pack::Buffers;
 
 /// The most bytes of frames that wait in memory for their rest. One frame may always wait.
-const WAITING_BYTES: usize = 12 << 20;
+const WAITING_BYTES: usize = 10 << 20;
 
 /// Unpacks one title.
 pub struct Unpacker {
@@ -122,6 +122,11 @@ impl Unpacker {
         let starts = [0].into_iter().chain(self.stager.useful.iter().map(|frame| frame.end));
         let ends = self.stager.useful.iter().map(|frame| frame.start).chain([self.part().length]);
         starts.zip(ends).map(|(start, end)| start..end).filter(|gap| !gap.is_empty())
+    }
+
+    /// How many threads can unpack at once. Any others wait.
+    pub fn most_threads(&self) -> usize {
+        self.stager.most_threads()
     }
 
     /// The room that its pieces have yet to take.
