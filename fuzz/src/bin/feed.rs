@@ -9,8 +9,10 @@ use tidecast_fuzz::{Edit, edited};
 use tidecast_trust::{FeedReader, parse_map};
 use tidecast_wire::network_map::{AddressTable, Addresses, Feed, NetworkMap};
 
-const MAP: &str = "[[link]]\nname = 'a'\nrate = '1Gbit'\n[[link]]\nname = 'b'\nparent = 'a'\nrate = '1Gbit'";
-const LINES: &str = "10.0.0.1, b\r\n10.0.0.0/8;a\n# é\n\"2001:db8::/56\"\t\"b\"\n::/0 a\n10.0.0.1,-\n";
+const MAP: &str =
+    "[[link]]\nname = 'a'\nrate = '1Gbit'\n[[link]]\nname = 'b'\nparent = 'a'\nrate = '1Gbit'";
+const LINES: &str =
+    "10.0.0.1, b\r\n10.0.0.0/8;a\n# é\n\"2001:db8::/56\"\t\"b\"\n::/0 a\n10.0.0.1,-\n";
 
 static NETWORK: LazyLock<Arc<NetworkMap>> =
     LazyLock::new(|| parse_map(Path::new("map"), MAP, (1, 1)).unwrap().into());
