@@ -6,17 +6,28 @@
 use std::cmp::Ordering;
 use std::collections::BTreeMap;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
+use std::sync::Arc;
 
 use bytes::{Buf, BufMut, Bytes};
 
 use super::Prefix;
 
 const VALUE_BYTES: usize = 3;
+/// The records from one fence to the next.
+const STRETCH: usize = 64;
 /// The highest number that a prefix can have.
 pub(super) const MAX_VALUE: u32 = (1 << (8 * VALUE_BYTES)) - 1;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub(super) struct PrefixTable(BTreeMap<Width, Bytes>);
+pub(super) struct PrefixTable(BTreeMap<Width, Run>);
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+struct Run {
+    width: Width,
+    records: Bytes,
+    /// How each stretch of its records begins. These stay in the cache, so a search of millions misses it only a few times.
+    fences: Arc<[u64]>,
+}
 
 /// What the prefixes of a run have in common.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -50,7 +61,7 @@ pub(super) fn check_prefix(prefix: Prefix) -> Result<(), String> {
 
 impl PrefixTable {
     pub fn len(&self) -> usize {
-        self.0.iter().map(|(width, run)| run.len() / width.record_bytes()).sum()
+        self.0.values().map(|run| run.records().len()).sum()
     }
 
     /// The length and the number of each prefix that holds an address, longest first.
@@ -59,22 +70,21 @@ impl PrefixTable {
         let (is_ipv6, bits) = (address.is_ipv6(), bits_of(address));
         let family = Width { is_ipv6, length: 0 }..=Width { is_ipv6, length: u8::MAX };
         let runs = self.0.range(family).rev();
-        runs.filter_map(move |(width, run)| Some((width.length, width.find(run, bits)?)))
+        runs.filter_map(move |(width, run)| Some((width.length, run.find(bits)?)))
     }
 
     /// Every prefix's number.
     pub fn values(&self) -> impl Iterator<Item = u32> {
-        self.0.iter().flat_map(|(width, run)| run.chunks_exact(width.record_bytes()).map(value_of))
+        self.0.values().flat_map(Run::records).map(value_of)
     }
 
     /// How many of a smaller table's prefixes it has too.
     pub fn shared_with(&self, smaller: &Self) -> usize {
-        let in_run = |(width, theirs): (&Width, &Bytes)| {
-            let own = self.0.get(width).map_or(&[][..], |run| run);
-            let keys = theirs.chunks_exact(width.record_bytes()).map(key_of);
-            keys.filter(|key| width.search(own, key).is_some()).count()
+        let in_run = |theirs: &Run| {
+            let own = self.0.get(&theirs.width)?;
+            Some(theirs.records().filter(|it| own.search(key_of(it)).is_some()).count())
         };
-        smaller.0.iter().map(in_run).sum()
+        smaller.0.values().filter_map(in_run).sum()
     }
 
     /// The prefixes of both tables. `pick` gets the numbers that each has for one, and may leave it out.
@@ -88,7 +98,8 @@ impl PrefixTable {
             if runs.contains_key(width) {
                 continue;
             }
-            let [own, theirs] = [self, other].map(|it| it.0.get(width).map_or(&[][..], |it| it));
+            let [own, theirs] =
+                [self, other].map(|it| it.0.get(width).map_or(&[][..], |run| &run.records));
             let mut run = Vec::with_capacity(own.len() + theirs.len());
             let [mut own, mut theirs] =
                 [own, theirs].map(|it| it.chunks_exact(width.record_bytes()).peekable());
@@ -99,9 +110,9 @@ impl PrefixTable {
                     .map(|records| records.next_if(|it| key_of(it) == first).map(value_of));
                 pick(own, theirs).into_iter().for_each(|value| put_record(&mut run, first, value));
             }
-            runs.insert(*width, Bytes::from(run));
+            runs.insert(*width, Run::new(*width, run.into()));
         }
-        runs.retain(|_, run| !run.is_empty());
+        runs.retain(|_, run| !run.records.is_empty());
         Self(runs)
     }
 
@@ -109,8 +120,8 @@ impl PrefixTable {
     pub fn pieces(&self) -> impl Iterator<Item = Bytes> {
         self.0.iter().flat_map(|(width, run)| {
             let mut head = vec![u8::from(width.is_ipv6), width.length];
-            head.put_u32((run.len() / width.record_bytes()) as u32);
-            [head.into(), run.clone()]
+            head.put_u32(run.records().len() as u32);
+            [head.into(), run.records.clone()]
         })
     }
 
@@ -124,9 +135,10 @@ impl PrefixTable {
             if length > *[32, 128].get(usize::from(family))? || size > bytes.len() {
                 return None;
             }
-            let run = bytes.split_to(size);
-            let keys = run.chunks_exact(width.record_bytes()).map(key_of);
-            if !keys.is_sorted_by(|a, b| a < b) || runs.insert(width, run).is_some() {
+            let run = Run::new(width, bytes.split_to(size));
+            if !run.records().map(key_of).is_sorted_by(|a, b| a < b)
+                || runs.insert(width, run).is_some()
+            {
                 return None;
             }
         }
@@ -160,7 +172,7 @@ impl<P: Copy + Ord> Unsorted<P> {
                 same.windows(2).for_each(|pair| repeated(width.prefix(bits), pair[0], pair[1]));
                 put_record(&mut run, &bits.to_be_bytes()[..width.key_bytes()], last.value);
             }
-            (width, run.into())
+            (width, Run::new(width, run.into()))
         };
         PrefixTable(self.0.into_iter().map(run).collect())
     }
@@ -182,18 +194,32 @@ impl Width {
         };
         Prefix::new_assert(address, self.length)
     }
+}
 
-    fn find(self, run: &[u8], bits: u128) -> Option<u32> {
-        let host = u128::MAX.checked_shr(self.length.into()).unwrap_or(0);
-        self.search(run, &(bits & !host).to_be_bytes()[..self.key_bytes()])
+impl Run {
+    fn new(width: Width, records: Bytes) -> Self {
+        let firsts = records.chunks_exact(width.record_bytes()).step_by(STRETCH);
+        Self { width, fences: firsts.map(|it| start_of(key_of(it))).collect(), records }
     }
 
-    fn search(self, run: &[u8], key: &[u8]) -> Option<u32> {
-        let size = self.record_bytes();
-        let (mut low, mut high) = (0, run.len() / size);
+    fn records(&self) -> impl ExactSizeIterator<Item = &[u8]> {
+        self.records.chunks_exact(self.width.record_bytes())
+    }
+
+    fn find(&self, bits: u128) -> Option<u32> {
+        let host = u128::MAX.checked_shr(self.width.length.into()).unwrap_or(0);
+        self.search(&(bits & !host).to_be_bytes()[..self.width.key_bytes()])
+    }
+
+    fn search(&self, key: &[u8]) -> Option<u32> {
+        let (size, start) = (self.width.record_bytes(), start_of(key));
+        // Several fences can be equal, if the keys are longer than they are.
+        let mut low = self.fences.partition_point(|it| *it < start).saturating_sub(1) * STRETCH;
+        let end = self.fences.partition_point(|it| *it <= start) * STRETCH;
+        let mut high = end.min(self.records().len());
         while low < high {
             let middle = low.midpoint(high);
-            let record = &run[middle * size..][..size];
+            let record = &self.records[middle * size..][..size];
             match key_of(record).cmp(key) {
                 Ordering::Less => low = middle + 1,
                 Ordering::Greater => high = middle,
@@ -202,6 +228,11 @@ impl Width {
         }
         None
     }
+}
+
+/// A key's first eight bytes, as a number that sorts as they do.
+fn start_of(key: &[u8]) -> u64 {
+    key.iter().take(8).fold(0, |start, byte| start << 8 | u64::from(*byte))
 }
 
 fn bits_of(address: IpAddr) -> u128 {
@@ -224,4 +255,25 @@ fn put_record(run: &mut Vec<u8>, key: &[u8], value: u32) {
     assert!(value <= MAX_VALUE);
     run.extend_from_slice(key);
     run.extend_from_slice(&value.to_be_bytes()[1..]);
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_prefix_of_a_long_run_is_found_and_no_address_between_them() {
+        // In the second, hundreds of keys begin alike. In the third, all do.
+        for shift in [64, 55, 0] {
+            let address =
+                |nth: u32| IpAddr::from(Ipv6Addr::from_bits(1 << 127 | u128::from(nth) << shift));
+            let mut all = Unsorted::default();
+            (1..2000).step_by(2).for_each(|nth| all.add(address(nth).into(), nth, ()));
+            let table = all.sorted(|_, _, _| {});
+            for nth in 0..=2000 {
+                let expected = (nth % 2 == 1).then_some((128, nth));
+                assert_eq!(table.matches(address(nth)).next(), expected);
+            }
+        }
+    }
 }
