@@ -101,8 +101,8 @@ impl ReadQueue {
         self.count += 1;
     }
 
-    /// Waits for the oldest batch, and gives `each` the bytes of its reads in order, or `None` for one that failed.
-    pub fn finish_oldest(&mut self, mut each: impl FnMut(Option<&[u8]>)) -> io::Result<()> {
+    /// Waits until the oldest batch is read.
+    pub fn await_oldest(&mut self) -> io::Result<()> {
         while let pending @ 1.. = self.submitted[0].pending {
             let mut done = [Completion::default(); BATCHES * BATCH_READS];
             let (most, no_timeout) = (done.len(), ptr::null::<libc::timespec>());
@@ -122,10 +122,15 @@ impl ReadQueue {
                 count => done[..count?].iter().for_each(|done| self.note(done)),
             }
         }
-        let Batch { buffer, reads, .. } = self.submitted.pop_front().expect("it has waited for it");
+        Ok(())
+    }
+
+    /// Then gives `each` the bytes of that batch's reads in order, or `None` for one that failed.
+    pub fn take_oldest(&mut self, mut each: impl FnMut(Option<&[u8]>)) {
+        let batch = self.submitted.pop_front_if(|batch| batch.pending == 0);
+        let Batch { buffer, reads, .. } = batch.expect("it was awaited");
         reads.into_iter().for_each(|(place, is_read)| each(is_read.then(|| &buffer[place])));
         self.spare.push(buffer);
-        Ok(())
     }
 
     fn note(&mut self, done: &Completion) {

@@ -4,6 +4,7 @@ use std::collections::{HashMap, VecDeque};
 use std::fs::File;
 use std::io;
 use std::rc::Rc;
+use std::time::{Duration, Instant};
 
 use rustix::fs::{AtFlags, FileType, Mode, OFlags, SeekFrom, StatxFlags, openat, seek, statx};
 use rustix::io::Errno;
@@ -17,15 +18,18 @@ use crate::manifest::{PIECE, PieceHash, hash_piece};
 
 /// Each step finds this many files' places, or reads one batch.
 const PLACES_AT_ONCE: usize = 1024;
+/// A disk that gives fewer bytes a second than this, but for a short stall, is read in its own order.
+const SLOW_DISK: f64 = 250e6;
+const STALL: Duration = Duration::from_millis(100);
 
 /// A file that can't be read in this way, for whatever reason, is left out.
 pub struct Reading {
     parents: Parents,
     queue: ReadQueue,
     files: Vec<ToHash>,
-    /// Where each file starts on the disk, with its number. Once all are known, the next to be read is the last.
-    places: Vec<(u64, usize)>,
-    placed: usize,
+    /// The numbers of the files that are not begun, the next one last. Each has its place on the disk, if it was asked.
+    waiting: Vec<(u64, usize)>,
+    order: Order,
     /// The file whose pieces are being asked for, with the offset of the next.
     current: Option<(Opened, u64)>,
     submitted: VecDeque<Vec<Piece>>,
@@ -33,6 +37,18 @@ pub struct Reading {
     begun: HashMap<usize, Begun>,
     hashed: Hashed,
     hash_of_hole: Option<PieceHash>,
+}
+
+#[derive(Clone, Copy)]
+enum Order {
+    /// As they are listed, since to ask for their places takes time too. The disk has taken so long for so many bytes.
+    Listed {
+        waited: Duration,
+        bytes: usize,
+    },
+    /// So many of those that wait have their places.
+    Placing(usize),
+    Placed,
 }
 
 struct Opened {
@@ -56,8 +72,8 @@ impl Iterator for Reading {
     type Item = Result<Hashed>;
 
     fn next(&mut self) -> Option<Self::Item> {
-        if self.placed < self.files.len() {
-            self.find_places();
+        if let Order::Placing(placed) = self.order {
+            self.find_places(placed);
             return Some(Ok(Hashed::default()));
         }
         self.fill_queue();
@@ -73,13 +89,15 @@ impl Iterator for Reading {
 
 impl Reading {
     pub fn new(parents: Parents, queue: ReadQueue, files: Vec<ToHash>) -> Self {
-        let (places, placed, current, submitted, begun, hashed, hash_of_hole) = Default::default();
+        let (current, submitted, begun, hashed, hash_of_hole) = Default::default();
+        let waiting = Vec::from_iter((0..files.len()).rev().map(|number| (0, number)));
+        let order = Order::Listed { waited: Duration::ZERO, bytes: 0 };
         Self {
             parents,
             queue,
             files,
-            places,
-            placed,
+            waiting,
+            order,
             current,
             submitted,
             begun,
@@ -88,20 +106,21 @@ impl Reading {
         }
     }
 
-    /// In any other order, a hard disk would spend a third of its time on seeks.
-    fn find_places(&mut self) {
-        for number in (self.placed..self.files.len()).take(PLACES_AT_ONCE) {
-            let file = open(&mut self.parents, &self.files[number].path);
-            self.places.push((file.map_or(0, |file| extents::first_place(&file)), number));
-            self.placed += 1;
+    /// In any other order than its own, a hard disk would spend a third of its time on seeks.
+    fn find_places(&mut self, placed: usize) {
+        for (place, number) in self.waiting.iter_mut().skip(placed).take(PLACES_AT_ONCE) {
+            let file = open(&mut self.parents, &self.files[*number].path);
+            *place = file.map_or(0, |file| extents::first_place(&file));
         }
-        if self.placed == self.files.len() {
-            self.places.sort_unstable_by(|one, other| other.cmp(one));
+        self.order = Order::Placing(placed + PLACES_AT_ONCE);
+        if placed + PLACES_AT_ONCE >= self.waiting.len() {
+            self.waiting.sort_unstable_by(|one, other| other.cmp(one));
+            self.order = Order::Placed;
         }
     }
 
     fn fill_queue(&mut self) {
-        while !self.queue.is_full() && (self.current.is_some() || !self.places.is_empty()) {
+        while !self.queue.is_full() && (self.current.is_some() || !self.waiting.is_empty()) {
             let (mut batch, mut room) = (Vec::new(), BATCH_BYTES);
             while batch.len() < BATCH_READS
                 && let Some((file, piece)) = self.next_piece(room)
@@ -120,7 +139,7 @@ impl Reading {
     fn next_piece(&mut self, room: usize) -> Option<(Rc<File>, Piece)> {
         loop {
             let Some((opened, offset)) = &mut self.current else {
-                let (_, number) = self.places.pop()?;
+                let (_, number) = self.waiting.pop()?;
                 self.begin(number);
                 continue;
             };
@@ -161,10 +180,18 @@ impl Reading {
     }
 
     fn finish_oldest(&mut self) -> Result<()> {
-        let mut hashes = Vec::new();
-        let finished = self.queue.finish_oldest(|bytes| hashes.push(bytes.map(hash_piece)));
-        finished.map_err(cant("read back", "."))?;
+        let began = Instant::now();
+        self.queue.await_oldest().map_err(cant("read back", "."))?;
+        let (took, mut hashes) = (began.elapsed(), Vec::new());
+        self.queue.take_oldest(|bytes| hashes.push(bytes.map(hash_piece)));
         let pieces = self.submitted.pop_front().expect("the queue had it too");
+        if let Order::Listed { waited, bytes } = &mut self.order {
+            *waited += took;
+            *bytes += pieces.iter().map(|piece| piece.length).sum::<usize>();
+            if *waited > STALL + Duration::from_secs_f64(*bytes as f64 / SLOW_DISK) {
+                self.order = Order::Placing(0);
+            }
+        }
         pieces.iter().zip(hashes).for_each(|(piece, hash)| self.note(piece, hash));
         Ok(())
     }
@@ -210,5 +237,59 @@ fn is_hole(file: &File, offset: u64) -> bool {
         Ok(data) => data >= offset + PIECE,
         Err(Errno::NXIO) => file.metadata().is_ok_and(|found| found.len() >= offset + PIECE),
         Err(_) => false,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs;
+    use std::os::unix::fs::FileExt;
+    use std::path::Path;
+
+    use cap_std::fs::Dir;
+    use tidecast_testing::{system, with_private_mounts};
+
+    use super::*;
+
+    #[test]
+    fn files_of_every_shape_get_their_hashes_in_either_order_and_odd_ones_are_left_out() {
+        let home = tempfile::tempdir().unwrap();
+        with_private_mounts(|| {
+            let home = home.path().display();
+            system(&format!("mkfs.ext4 -q -b 4096 {home}/image 64M"));
+            system(&format!("mount -o loop {home}/image {home}"));
+            hash_every_shape(Path::new(&home.to_string()));
+        });
+    }
+
+    fn hash_every_shape(home: &Path) {
+        let long = [9 * PIECE + 1, 4 * PIECE, 3 * PIECE + 4096];
+        let sizes = Vec::from_iter(long.into_iter().chain((0..1100).map(|number| number * 7)));
+        for (number, size) in sizes.iter().enumerate() {
+            let file = File::create(home.join(number.to_string())).unwrap();
+            // The long ones have holes at their starts, and in their middles.
+            for offset in [size / 3, size.saturating_sub(1)].into_iter().filter(|it| it < size) {
+                file.write_all_at(&[number as u8 | 1], offset).unwrap();
+            }
+        }
+        std::os::unix::fs::symlink("9", home.join("link")).unwrap();
+        fs::write(home.join("short"), "bytes").unwrap();
+        let odd = ["link", "short", "absent"].map(|name| (name.to_owned(), 42));
+        let listed =
+            Vec::from_iter((0..).map(|it: u32| it.to_string()).zip(sizes.clone()).chain(odd));
+        let expected = Vec::from_iter((0..sizes.len()).map(|number| {
+            let bytes = fs::read(home.join(number.to_string())).unwrap();
+            (number, Vec::from_iter(bytes.chunks(PIECE as usize).map(hash_piece)))
+        }));
+        for order in [Order::Placed, Order::Placing(0)] {
+            let top = Dir::open_ambient_dir(home, cap_std::ambient_authority()).unwrap();
+            let files = listed.iter().cloned().map(|(path, size)| ToHash { path, size }).collect();
+            let reading =
+                Reading::new(Parents::beneath(top.into()), ReadQueue::new().unwrap(), files);
+            let mut found =
+                Vec::from_iter(Reading { order, ..reading }.flat_map(|it| it.unwrap().files));
+            found.sort();
+            assert!(found == expected);
+        }
     }
 }
