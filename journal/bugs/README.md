@@ -611,3 +611,4 @@ Each entry says how a bug showed, what caused it, what was tried and what the fi
 | [1742](bug-1742-rolled-back-build-got-no-product.md) | A build that its branch was rolled back from got no product |
 | [1743](bug-1743-old-edge-asked-for-a-proof.md) | An upload to edges of 0.6 was refused in words that nobody could act on |
 | [1720](bug-1720-older-map-readmits-a-relay.md) | An older command's map kept a dropped relay in after a fork |
+| [1680](bug-1680-staged-patch-was-asked-for-again.md) | A patch that was all staged needed its room again |

@@ -413,7 +413,7 @@ impl<'a> Update<'a> {
         {
             return Ok(());
         }
-        self.check_room(&titles, is_first)?;
+        self.make_room(&titles, is_first)?;
         self.travel_storing(&titles, patches)
     }
 
@@ -468,6 +468,19 @@ impl<'a> Update<'a> {
     fn aim_at(&mut self, target: Arc<Manifest>) {
         (self.journal.target, self.journal.notes.identity) = (target, Some(self.identity.clone()));
         self.journal.notes.is_quick = self.site.stamps.is_some();
+    }
+
+    /// What an earlier run has staged makes way for the titles, if they fit only then.
+    fn make_room(&mut self, titles: &[(BuildId, Part)], is_first: bool) -> Result<()> {
+        let needed = match self.check_room(titles, is_first) {
+            Err(Error::DiskFull { needed }) if !self.journal.notes.is_binding => needed,
+            outcome => return outcome,
+        };
+        let staged = self.work.staged_files(&mut self.site.disk)?;
+        match needed.saturating_sub(staged.iter().map(|(_, room)| room).sum()) {
+            0 => staged.iter().try_for_each(|(path, _)| remove_all(&mut self.site.disk, path)),
+            needed => Err(Error::DiskFull { needed }),
+        }
     }
 
     /// To find out after the downloads that they can't be applied would waste them.
@@ -542,7 +555,9 @@ impl<'a> Update<'a> {
             | Error::Barred(_)
             | Error::DiskFull { .. }
             | Error::UnfitDisk { .. } => {
-                !self.work.holds_more_than(disk, WORTH_KEEPING)? && !self.work.is_preload(disk)?
+                let held = [self.work.downloads(disk)?, self.work.staged_files(disk)?].concat();
+                held.iter().map(|(_, room)| room).sum::<u64>() <= WORTH_KEEPING
+                    && !self.work.is_preload(disk)?
             }
             _ => false,
         };

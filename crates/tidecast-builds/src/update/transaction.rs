@@ -233,10 +233,13 @@ impl<'a, 's> Transaction<'a, 's> {
         let held = work.unpacking(&mut self.site.disk, &title.part)?.into_iter().map(|it| it.1);
         let pieces = needs.costs.iter().sum::<u64>().saturating_sub(held.sum());
         let (budget, has_begun) = (self.budget(survey, &[])?, self.journal.notes.is_binding);
+        // Once some is staged, to store the title instead would be to fetch that again. Rows can make way.
+        let is_begun = self.staged.last().is_some_and(|it| it.contains(&true));
+        let scratch = if is_begun { 0 } else { scratch_for(&title.part) };
         let has_old_build = self.journal.builds().skip(1).any(|build| build.size() > 0);
         if !has_old_build && survey.leaving.is_empty() && survey.moved.is_empty() {
             budget.check_fits(pieces, has_begun)?;
-        } else if budget.check_fits(pieces + scratch_for(&title.part), has_begun).is_err() {
+        } else if budget.check_fits(pieces + scratch, has_begun).is_err() {
             return work.remove_unpacking(&mut self.site.disk, &title.part).map(|()| None);
         }
         let base = &self.route.base;

@@ -99,24 +99,19 @@ impl Work {
         self.unpacking(disk, part)?.iter().try_for_each(|(path, _)| remove_all(disk, path))
     }
 
-    /// Whether its downloads and staged files take more room than this.
-    pub fn holds_more_than(&self, disk: &mut dyn Disk, bytes: u64) -> Result<bool> {
-        let mut held = 0;
-        for name in disk.list(&self.0)? {
-            if let Some(Stat::File(file)) = disk.stat(&join(&self.0, &name))? {
-                held += file.allocated;
-            }
-            if held > bytes {
-                return Ok(true);
-            }
-        }
-        Ok(false)
-    }
-
     /// The files of whole and partial downloads and of single frames, with the room that each takes.
     pub fn downloads(&self, disk: &mut dyn Disk) -> Result<Vec<(String, u64)>> {
+        self.files(disk, |name| name.starts_with("title-") || name.starts_with("frame-"))
+    }
+
+    /// The same of the target's staged files.
+    pub fn staged_files(&self, disk: &mut dyn Disk) -> Result<Vec<(String, u64)>> {
+        self.files(disk, |name| name.parse::<usize>().is_ok())
+    }
+
+    fn files(&self, disk: &mut dyn Disk, counts: fn(&str) -> bool) -> Result<Vec<(String, u64)>> {
         let (mut names, mut found) = (disk.list(&self.0)?, Vec::new());
-        names.retain(|name| name.starts_with("title-") || name.starts_with("frame-"));
+        names.retain(|name| counts(name));
         for path in names.iter().map(|name| join(&self.0, name)) {
             if let Some(Stat::File(file)) = disk.stat(&path)? {
                 found.push((path, file.allocated));

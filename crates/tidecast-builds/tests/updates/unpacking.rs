@@ -13,7 +13,7 @@ use crate::arrival::Arrival;
 use crate::crashes::crash;
 use crate::durability::Image;
 use crate::memory_disk::MemoryDisk;
-use crate::player::Player;
+use crate::player::{Costs, Player};
 use crate::real_disks::{player, take_turn};
 use crate::studio::Studio;
 use crate::tree::{MIB, Tree, noise};
@@ -226,4 +226,43 @@ fn a_staged_piece_that_the_disk_has_lost_never_gets_a_name() {
             assert_eq!(crate::real_disks::player(&disk.root).tree(), game());
         });
     }
+}
+
+/// Plays an update that rewrites 80 MiB from a patch of 40, and ends after so many steps or when all is staged. The next has `free` bytes.
+fn resume_with_less_room(steps: Option<usize>, free: usize) -> Costs {
+    let _turn = take_turn();
+    let old = Tree::default().file("main.pak", noise(1, 80 * MIB));
+    let new = [&noise(2, 40 * MIB), &old.bytes("main.pak")[1..=40 * MIB]].concat();
+    let (home, mut costs) = (TempDir::new().unwrap(), Costs::default());
+    let studio = Studio::publish(&[&old, &old.clone().file("main.pak", new)], 1);
+    with_private_mounts(|| {
+        system(&format!("mount -t tmpfs -o size=400m tmpfs {}", home.path().display()));
+        player(&home).get_exactly(&studio, 0);
+        let running = File::open(home.path().join("game/main.pak")).unwrap();
+        Player { fuse: steps, ..player(&home) }.try_get(&studio, 1).unwrap_err();
+        drop(running);
+        let disk = rustix::fs::statvfs(home.path()).unwrap();
+        let size = ((disk.f_blocks - disk.f_bavail) * disk.f_frsize) as usize + free;
+        system(&format!("mount -o remount,size={size} {}", home.path().display()));
+        costs = player(&home).get_exactly(&studio, 1);
+    });
+    costs
+}
+
+#[test]
+fn an_update_that_is_staged_needs_neither_its_patch_again_nor_the_room_for_it() {
+    let costs = resume_with_less_room(None, 2 * MIB);
+    assert_eq!((costs.downloaded(), costs.fetched), (0, 0));
+}
+
+#[test]
+fn one_that_is_half_staged_goes_on_if_the_rest_fits() {
+    let unpacked = resume_with_less_room(Some(40), 70 * MIB).unpacked as usize;
+    assert!((1..30 * MIB).contains(&unpacked), "{unpacked}");
+}
+
+#[test]
+fn and_otherwise_its_staged_pieces_make_way_for_the_patch() {
+    let costs = resume_with_less_room(Some(40), 35 * MIB);
+    assert!(costs.unpacked == 0 && costs.punched > 0, "{costs:?}");
 }
