@@ -2,7 +2,7 @@
 //!
 //! A build's identity is the hash of these bytes, so the encoding must never change.
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, Serializer};
 
 use super::entries::{BuildId, Kind, Manifest};
 use super::rules::Draft;
@@ -15,10 +15,17 @@ pub const MAX_MANIFEST_BYTES: usize = 256 << 20;
 struct Encoded<'a> {
     /// How many bytes the path shares with the one before.
     shared: usize,
+    #[serde(serialize_with = "in_one_go")]
     rest: &'a [u8],
     #[serde(borrow)]
     kind: Kind<'a>,
+    #[serde(serialize_with = "in_one_go")]
     hashes: &'a [u8],
+}
+
+/// It gives what a byte at a time would.
+fn in_one_go<S: Serializer>(bytes: &[u8], serializer: S) -> std::result::Result<S::Ok, S::Error> {
+    serializer.serialize_bytes(bytes)
 }
 
 impl Manifest {

@@ -130,6 +130,13 @@ impl Manifest {
         Some(self.entry(self.rows.binary_search_by(|row| self.path(row).cmp(path)).ok()?))
     }
 
+    /// The number of the first entry after all that is in this folder, at any depth.
+    pub fn end_of(&self, folder: &str) -> usize {
+        // That digit comes just after the slash.
+        let bound = format!("{folder}0");
+        self.rows.partition_point(|row| self.path(row) < bound.as_str())
+    }
+
     /// The file that has this byte of the stream.
     pub fn file_at(&self, offset: u64) -> Entry<'_> {
         self.entry(self.rows.partition_point(|row| row.stream.end <= offset))

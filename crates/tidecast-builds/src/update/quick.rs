@@ -108,7 +108,18 @@ impl Glance {
 
     /// The entries of a build that are in active folders.
     pub fn entries<'b>(&self, build: &'b Manifest) -> impl Iterator<Item = Entry<'b>> {
-        build.entries().filter(|entry| self.is_active(parent(entry.path)))
+        let mut next = 0;
+        std::iter::from_fn(move || {
+            while next < build.entries().len() {
+                let entry = build.entry(next);
+                if self.is_active(parent(entry.path)) {
+                    next += 1;
+                    return Some(entry);
+                }
+                next = build.end_of(parent(entry.path));
+            }
+            None
+        })
     }
 
     /// What it would be if nothing had touched the folder since its record was made.

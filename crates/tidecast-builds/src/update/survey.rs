@@ -198,11 +198,11 @@ impl Survey {
             }
             // Its path may lead to a file through a link, which is about to go.
             let has_old = found.is_some() || self.moved.contains_key(&*place);
-            match found {
+            match &found {
                 None => {}
-                Some(Stat::Folder(_)) => folders.push(place.into_owned()),
+                Some(Stat::Folder(_)) => folders.push(place.to_string()),
                 Some(found) => {
-                    let whose = claim(site, journal, (&place, &place), &found)?;
+                    let whose = claim(site, journal, (&place, &place), found)?;
                     let had_file = |build| {
                         let old = site.disk.spelling.entry_at(build, &place);
                         old.is_some_and(|old| !old.kind.is_folder())
@@ -210,14 +210,14 @@ impl Survey {
                     if entry.kind.is_folder() && !journal.builds().any(had_file) {
                         return Err(Error::InTheWay(place.into()));
                     }
-                    self.add_leaver(&place, whose, &found);
+                    self.add_leaver(&place, whose, found);
                 }
             }
             if !has_old {
                 self.is_kept.resize(entry.piece_numbers().end, false);
             } else if !wanted.is_empty() {
                 let old = self.old(site, entry.path);
-                let old = match site.disk.stat(&old)? {
+                let old = match if old == place { found } else { site.disk.stat(&old)? } {
                     Some(Stat::File(file)) => expected_hashes(site, journal, &old, file)?,
                     _ => Hashes::default(),
                 };
@@ -321,7 +321,7 @@ fn has_bytes(
 /// Opens the folders of a build that their owner has shut, since nothing in them could be checked.
 fn let_owner_enter(disk: &mut dyn Disk, glance: &Glance, build: &Manifest) -> Result<()> {
     let mut walk = Walk::default();
-    for folder in build.entries().filter(|it| it.kind.is_folder() && glance.is_active(it.path)) {
+    for folder in glance.entries(build).filter(|it| it.kind.is_folder() && glance.is_active(it.path)) {
         if let Some(Stat::Folder(mode)) = walk.stat(disk, folder)?
             && mode & OWNER_MAY_ENTER != OWNER_MAY_ENTER
         {
