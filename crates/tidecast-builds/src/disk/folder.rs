@@ -3,6 +3,8 @@
 use std::collections::BTreeSet;
 use std::fs::{self, File, TryLockError};
 use std::io::{self, ErrorKind};
+use std::num::NonZeroU64;
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
@@ -10,7 +12,7 @@ use cap_std::fs::{
     Dir, DirBuilder, DirBuilderExt, Metadata, MetadataExt, OpenOptions, OpenOptionsExt,
     Permissions, PermissionsExt,
 };
-use rustix::fs::{Access, AtFlags, FallocateFlags, OFlags};
+use rustix::fs::{Access, Advice, AtFlags, FallocateFlags, OFlags};
 use rustix::io::Errno;
 use tidecast_console::page_cache;
 use tidecast_console::proof::{Proof, Synced};
@@ -348,6 +350,14 @@ impl Disk for Folder {
             _ => Err(error),
         });
         read.map_err(cant("read", path))
+    }
+
+    fn will_read(&mut self, path: &str, range: Range<u64>) {
+        if let Ok(file) = self.file(path, false) {
+            let length = NonZeroU64::new(range.end - range.start);
+            let _it_is_only_advice =
+                rustix::fs::fadvise(file, range.start, length, Advice::WillNeed);
+        }
     }
 
     fn prove(&mut self, path: &str) -> Result<Option<Proven>> {

@@ -21,6 +21,8 @@ pub trait Disk {
     fn list(&mut self, path: &str) -> Result<Vec<String>>;
     /// Fills all of `buffer`. If it fails, the bytes that it could not read are left as they were.
     fn read(&mut self, path: &str, offset: u64, buffer: &mut [u8]) -> Result<()>;
+    /// Has the disk begin to read these bytes into its cache, and does not wait.
+    fn will_read(&mut self, _path: &str, _range: Range<u64>) {}
     /// Syncs a file, and opens it to be read from the disk itself. It is `None` if it can't be opened.
     fn prove(&mut self, path: &str) -> Result<Option<Proven>>;
     /// Does as [`Self::prove`] for many files at once, and hashes their pieces, if the disk has a quicker way for that.

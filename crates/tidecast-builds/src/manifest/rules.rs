@@ -52,7 +52,9 @@ fn check_next(before: &Manifest, path: &str, kind: Kind, hashes: usize) -> Resul
         _ if before.entries().next_back().is_some_and(|last| last.path >= path) => {
             "it is listed twice, or out of order"
         }
-        _ if !is_beside_last(before, path) && !is_folder(before, parent(path)) => "it is not in one of the build's folders",
+        _ if !is_beside_last(before, path) && !is_folder(before, parent(path)) => {
+            "it is not in one of the build's folders"
+        }
         _ if before.entries().len() >= MAX_ENTRIES => "a build may have 2,000,000 entries",
         _ if before.text.len() > MAX_TEXT => "a build's paths may have 160 MiB in all",
         _ if kind.size() > MAX_BYTES - before.size() => "a build may have 1 TiB",

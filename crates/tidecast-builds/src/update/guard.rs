@@ -1,6 +1,7 @@
 //! The disk as an update may use it. No byte can be written, freed or deleted outside the work folder.
 
 use std::borrow::Cow;
+use std::ops::Range;
 
 use super::quick::Glance;
 use super::spelling::Spelling;
@@ -58,6 +59,10 @@ impl Disk for Guard<'_> {
 
     fn read(&mut self, path: &str, offset: u64, buffer: &mut [u8]) -> Result<()> {
         self.disk.read(&self.spelling.of(path), offset, buffer)
+    }
+
+    fn will_read(&mut self, path: &str, range: Range<u64>) {
+        self.disk.will_read(&self.spelling.of(path), range);
     }
 
     fn prove(&mut self, path: &str) -> Result<Option<Proven>> {

@@ -321,7 +321,9 @@ fn has_bytes(
 /// Opens the folders of a build that their owner has shut, since nothing in them could be checked.
 fn let_owner_enter(disk: &mut dyn Disk, glance: &Glance, build: &Manifest) -> Result<()> {
     let mut walk = Walk::default();
-    for folder in glance.entries(build).filter(|it| it.kind.is_folder() && glance.is_active(it.path)) {
+    for folder in
+        glance.entries(build).filter(|it| it.kind.is_folder() && glance.is_active(it.path))
+    {
         if let Some(Stat::Folder(mode)) = walk.stat(disk, folder)?
             && mode & OWNER_MAY_ENTER != OWNER_MAY_ENTER
         {

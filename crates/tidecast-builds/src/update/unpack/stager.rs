@@ -8,12 +8,14 @@ use crate::disk::{Change, Disk, PAGE, Stat};
 use crate::error::Result;
 use crate::index::Part;
 use crate::manifest::{Entry, Manifest, Piece};
-use crate::pack::{Buffers, Table};
+use crate::pack::{Buffers, Recipe, Table};
 use crate::update::needs::{Needs, pieces_of, wrong_bytes};
 use crate::update::work::Work;
 
 /// A file of this length is written past the cache. A shorter one would end up in scraps, since its ragged end can't be.
 const LONG_FILE: u64 = 8 << 20;
+/// Bytes that a patch skips are read ahead too, if they are fewer than this.
+const SHORT_GAP: u64 = 128 << 10;
 
 pub struct Stager {
     pub part: Part,
@@ -71,6 +73,9 @@ impl Stager {
     ) -> Result<Vec<Piece<'_>>> {
         let (build, part) = (&*self.build, &self.part);
         let recipe = self.table.recipe(self.needs.entries[frame]);
+        if let Some((old, next)) = self.old.as_ref().zip(self.needs.entries.get(frame + 1)) {
+            old.read_ahead(disk, &self.table.recipe(*next));
+        }
         let opened =
             part.key.is_some().then(|| part.open(self.places()[frame].start, packed.into()));
         let output =
@@ -145,14 +150,35 @@ impl Run<'_> {
 
 impl OldBuild {
     /// Fills `bytes` from its stream. What can't be read shows in the hashes of the new pieces.
-    fn read(&self, disk: &mut dyn Disk, mut offset: u64, mut bytes: &mut [u8]) {
-        while !bytes.is_empty() {
-            let file = self.manifest.file_at(offset);
-            let length = (file.start + file.kind.size() - offset).min(bytes.len() as u64);
-            let own = bytes.split_off_mut(..length as usize).expect("it has as many");
-            let path = self.elsewhere.get(&file.number).map_or(file.path, String::as_str);
-            let _shows_in_the_hashes = disk.read(path, offset - file.start, own);
-            offset += length;
+    fn read(&self, disk: &mut dyn Disk, offset: u64, mut bytes: &mut [u8]) {
+        for (path, range) in self.places(offset..offset + bytes.len() as u64) {
+            let own =
+                bytes.split_off_mut(..(range.end - range.start) as usize).expect("it has as many");
+            let _shows_in_the_hashes = disk.read(path, range.start, own);
         }
+    }
+
+    /// Asks for all that a frame will read at once. The disk can then sort it, and work while the processor does.
+    fn read_ahead(&self, disk: &mut dyn Disk, recipe: &Recipe) {
+        let mut sources = Vec::from_iter(recipe.sources().map(|extent| extent.range()));
+        sources.sort_unstable_by_key(|range| range.start);
+        sources.dedup_by(|next, run| {
+            let is_near = next.start < run.end + SHORT_GAP;
+            run.end = if is_near { run.end.max(next.end) } else { run.end };
+            is_near
+        });
+        let places = sources.into_iter().flat_map(|range| self.places(range));
+        places.for_each(|(path, range)| disk.will_read(path, range));
+    }
+
+    /// Where the disk has some of its stream.
+    fn places(&self, mut stream: Range<u64>) -> impl Iterator<Item = (&str, Range<u64>)> {
+        std::iter::from_fn(move || {
+            let file = (!stream.is_empty()).then(|| self.manifest.file_at(stream.start))?;
+            let end = stream.end.min(file.start + file.kind.size());
+            let start = std::mem::replace(&mut stream.start, end);
+            let path = self.elsewhere.get(&file.number).map_or(file.path, String::as_str);
+            Some((path, start - file.start..end - file.start))
+        })
     }
 }
