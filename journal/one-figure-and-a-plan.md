@@ -14,9 +14,9 @@ An install does not know its work at the start. The manifest comes with the patc
 | Bytes done over bytes known, held at its highest | It stands still whenever more work is found, and a byte of the line is not a byte of the disk |
 | Each step moves it by that step's share of the time that was left | Chosen. New work or a new speed changes only its pace |
 
-The time left is the longer of the download and the staging beside it, and then the disk's other work, each at its measured speed. A first install measures the disk only at its end, so until then it goes by 150 MB/s, or by the pace of its staging if that is higher.
+The time left is the longer of the download and the staging beside it, and then the disk's other work, each at its measured speed. Reading is measured only near the end, so until then it is taken to be three times as fast as staging.
 
-**A wrong guess.** All time outside a download first counted as the disk's. A survey moves no bytes, so the disk seemed slow, and an install with 8 s to go said 51. Only time in which counted work was done counts now.
+**A wrong guess.** All time outside a download first counted as the disk's. A survey moves no bytes, so the disk seemed slow, and an install with 8 s to go said 51. Only time in which counted work was done counts now. Staging and reading then shared one speed, and a real update stood at 34% with two thirds of its time gone.
 
 The figure stops at 99%, since the last sync can take long beside other programs' writes, and nothing tells how long.
 
@@ -32,7 +32,7 @@ The download of a stored title still decodes and reads back during a pause. That
 
 It runs the update's own admission and choice of route, on a folder that it neither locks nor makes, so it is refused just when the update would be. It fetches the patches' manifests and looks at each file's name. A folder that is up to date costs the fleet only the index.
 
-It does not hash, so it can't know that a patch's source is damaged. Its room is the manual's rule of thumb, since the exact budget tries holes and renames in the work folder.
+It does not hash a recorded game, so it can't know that a patch's source is damaged. Its room is an upper estimate, since the exact budget tries holes and renames in the work folder. A tester found [two wrong answers](bugs/bug-1702-wrong-plans.md) in its first form.
 
 ## Tests
 

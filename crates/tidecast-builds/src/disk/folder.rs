@@ -447,6 +447,10 @@ impl Disk for Folder {
         Ok(room)
     }
 
+    fn is_known_to_punch(&self) -> bool {
+        self.is_local
+    }
+
     fn user_of(&mut self, files: &[&str]) -> Option<User> {
         self.open.clear();
         users::of_any(&self.path.clone(), files, |path| self.open_file(path, false).ok())

@@ -47,6 +47,10 @@ pub trait Disk {
     fn sync(&mut self) -> Result<()>;
     /// The room for more.
     fn room(&mut self) -> Result<Room>;
+    /// Whether files can have holes and be renamed in place, as far as it can tell with no trial.
+    fn is_known_to_punch(&self) -> bool {
+        false
+    }
     /// A program that has one of these files open, by whatever name.
     fn user_of(&mut self, files: &[&str]) -> Option<User>;
     /// The record of what is installed, or no bytes.

@@ -11,7 +11,9 @@ const MEMORY_S: f64 = 10.0;
 /// What is assumed of a line and of a disk until they have shown more, in bytes a second.
 const USUAL_LINE: f64 = 10e6;
 const USUAL_DISK: f64 = 150e6;
-/// Those count for as much as this many seconds of evidence.
+/// To make and write a byte takes about so many times as long as to read it back.
+const STAGING_COST: f64 = 3.0;
+/// What is assumed counts for as much as this many seconds of evidence.
 const PRIOR_S: f64 = 0.1;
 /// The time left is told once the line has been watched for this long, if it is needed.
 const ENOUGH_S: f64 = 1.0;
@@ -44,8 +46,9 @@ pub struct Estimate {
     last: Option<Sample>,
     line: Speed,
     disk: Speed,
-    /// Whatever it has waited for, the disk is at least as fast as this.
     staging: Speed,
+    /// Staging is at least as fast as it has gone while it waited for the line too.
+    pace: Speed,
     /// How far it has come, from 0 to 1.
     share: f64,
     has_ended: bool,
@@ -80,11 +83,13 @@ impl Estimate {
             self.line.add(new.line, seconds);
         }
         // Work that is not counted, such as a look at names, says nothing of the disk's speed.
-        if last.limit == Limit::Disk && new.beside + new.after > 0 {
-            self.disk.add(new.beside + new.after, seconds);
+        if last.limit == Limit::Disk && new.after > 0 {
+            self.disk.add(new.after, seconds);
+        } else if last.limit == Limit::Disk && last.left.beside > 0 {
+            self.staging.add(new.beside, seconds);
         }
         if last.limit != Limit::Player && last.left.beside > 0 {
-            self.staging.add(new.beside, seconds);
+            self.pace.add(new.beside, seconds);
         }
         let before = Load {
             line: now.left.line + new.line,
@@ -117,9 +122,9 @@ impl Estimate {
 
     fn seconds_for(&self, load: Load) -> f64 {
         let line = self.line.or(USUAL_LINE);
-        let disk = self.disk.or(USUAL_DISK).max(self.staging.or(0.0));
-        let arrival = f64::max(load.line as f64 / line, load.beside as f64 / disk);
-        arrival + load.after as f64 / disk + CLOSING_S
+        let staging = self.staging.or(USUAL_DISK / STAGING_COST).max(self.pace.or(0.0));
+        let arrival = f64::max(load.line as f64 / line, load.beside as f64 / staging);
+        arrival + load.after as f64 / self.disk.or(staging * STAGING_COST) + CLOSING_S
     }
 }
 

@@ -53,7 +53,7 @@ impl Update<'_> {
                 (self.relation(&recorded)?, is_there(&mut self.site.disk, &manifest));
             if relation == Relation::Version {
                 self.identity.inherit(recorded.id, &recorded.identity);
-                self.start_from(manifest, false);
+                self.start_from(manifest, !is_there);
                 self.go_quickly_if(is_there);
                 return if is_there { Ok(()) } else { self.start_from_likeliest() };
             }

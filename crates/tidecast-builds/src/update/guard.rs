@@ -117,6 +117,10 @@ impl Disk for Guard<'_> {
         self.disk.room()
     }
 
+    fn is_known_to_punch(&self) -> bool {
+        self.disk.is_known_to_punch()
+    }
+
     fn user_of(&mut self, places: &[&str]) -> Option<User> {
         self.disk.user_of(places)
     }

@@ -10,16 +10,23 @@ use super::route::decode_manifest;
 use super::source::fetch_one;
 use super::supply::Title;
 use super::work::JOURNAL;
-use crate::disk::{Disk, Stat, Walk};
+use crate::disk::{Disk, FileStat, Stat, Walk};
 use crate::error::Result;
 use crate::index::Patch;
-use crate::manifest::{Manifest, join};
+use crate::manifest::{Entry, Manifest, PieceHash, join};
 
-/// For each piece of the wanted build.
+/// What a folder lacks of the wanted build.
 struct Lack {
+    /// For each piece.
     is_lacking: Vec<bool>,
-    /// Whether no patch can give it.
+    /// For each piece, whether no patch can give it.
     is_from_full: Vec<bool>,
+    /// Whether any entry of the base is missing.
+    has_gaps: bool,
+    /// The base's bytes whose room the update can't use, as they are gone or must stay until its end.
+    unfreed: u64,
+    /// The room for the copy by which some disks move a file.
+    in_transit: u64,
 }
 
 impl Update<'_> {
@@ -29,6 +36,7 @@ impl Update<'_> {
         // Steps that a run would undo have left files out of their places, so only the journal can be asked.
         let goes_on = self.journal.notes.is_binding || self.journal.target.id() == self.index.build;
         self.journal.notes.is_binding |= is_unfinished;
+        self.request.checks_fully = false;
         self.admit()?;
         let held = self.journal.base.clone();
         if is_unfinished && goes_on {
@@ -42,9 +50,13 @@ impl Update<'_> {
         } else {
             self.deduct_stored(&mut plan, &[])?;
         }
-        plan.installed = (held.entries().len() > 0).then(|| held.id());
+        // A folder that is only much like the wanted build may be any other version.
+        let is_alike =
+            self.journal.notes.is_guess && held.id() == self.index.build && plan.changed_bytes > 0;
+        plan.installed = (held.entries().len() > 0 && !is_alike).then(|| held.id());
         plan.need = match plan.installed {
             _ if is_unfinished => Need::Finish,
+            None if is_alike => Need::Update,
             None => Need::Install,
             Some(held) if held != self.index.build => Need::Update,
             Some(_) => plan.need,
@@ -58,12 +70,19 @@ impl Update<'_> {
         let (target, largest) = self.follow_manifests(patches)?;
         let is_changed = Vec::from_iter(target.unchanged_since(&base).into_iter().map(|it| !it));
         let is_from_full = Vec::from_iter(is_changed.iter().map(|it| *it && patches.is_empty()));
-        let mut lack = Lack { is_lacking: is_changed, is_from_full };
-        let gaps =
-            if is_unfinished { None } else { self.add_missing(&mut lack, (&base, &target))? };
+        let mut lack = Lack {
+            is_lacking: is_changed,
+            is_from_full,
+            has_gaps: false,
+            unfreed: 0,
+            in_transit: 0,
+        };
+        if !is_unfinished {
+            self.look_at_files(&mut lack, (&base, &target))?;
+        }
 
         let mut plan = Plan {
-            need: if gaps.is_some() { Need::Repair } else { Need::Nothing },
+            need: if lack.has_gaps { Need::Repair } else { Need::Nothing },
             patches: patches.len(),
             download_bytes: patches.iter().map(|patch| patch.part.length).sum(),
             changed_bytes: target
@@ -79,7 +98,7 @@ impl Update<'_> {
             plan.download_bytes += needs.places.iter().map(|it| it.end - it.start).sum::<u64>();
         }
         if plan.download_bytes > 0 || is_unfinished {
-            let growth = largest.saturating_sub(base.size()) + gaps.unwrap_or(0);
+            let growth = (largest + lack.unfreed).saturating_sub(base.size()) + lack.in_transit;
             // With no old bytes to read, nothing is stored.
             let stored = if base.size() == 0 { 0 } else { plan.download_bytes };
             plan.room_bytes = stored + growth + margin(index.size);
@@ -104,26 +123,83 @@ impl Update<'_> {
         Ok((build, largest))
     }
 
-    /// Adds the files that are gone, which a patch can't start from. Returns their old bytes, if anything is gone.
-    fn add_missing(
+    /// Corrects `lack`, which is that of the base as it was published, by the files that the folder has.
+    fn look_at_files(
         &mut self,
         lack: &mut Lack,
         (base, target): (&Manifest, &Manifest),
-    ) -> Result<Option<u64>> {
-        let (mut walk, mut gone) = (Walk::default(), None);
+    ) -> Result<()> {
+        let is_guess = self.journal.notes.is_guess || base.entries().len() == 0;
+        let (mut walk, can_punch) = (Walk::default(), self.site.disk.is_known_to_punch());
         for (old, new) in base.pair_with(target) {
-            let Some(old) = old else { continue };
+            let Some(entry) = old.or(new.filter(|_| is_guess)) else { continue };
             self.site.advance(0)?;
-            if walk.stat(&mut self.site.disk, old)?.is_some() {
-                continue;
+            let pieces = new.map_or(0..0, Entry::piece_numbers);
+            let found = match walk.stat(&mut self.site.disk, entry)? {
+                Some(Stat::File(found)) => found,
+                Some(_) => continue,
+                None => {
+                    lack.is_lacking[pieces.clone()].fill(true);
+                    lack.is_from_full[pieces].fill(true);
+                    lack.has_gaps |= old.is_some();
+                    lack.unfreed += old.map_or(0, |old| old.kind.size());
+                    continue;
+                }
+            };
+            let is_changed = match is_guess {
+                true => {
+                    let known = old.map(|old| &base.hashes()[old.piece_numbers()]);
+                    self.compare_by_hashes(
+                        lack,
+                        (entry.path, found),
+                        known,
+                        new.map(|it| (target, it)),
+                    )?
+                }
+                false => self.has_changed(entry, found),
+            };
+            let must_go = new.is_none() || lack.is_lacking[pieces].contains(&true);
+            if must_go
+                && (is_changed
+                    || !can_punch
+                    || found.is_shared
+                    || self.site.disk.shares_blocks(entry.path))
+            {
+                lack.unfreed += old.map_or(0, |old| old.kind.size());
             }
-            *gone.get_or_insert(0) += old.kind.size();
-            if let Some(new) = new {
-                lack.is_lacking[new.piece_numbers()].fill(true);
-                lack.is_from_full[new.piece_numbers()].fill(true);
+            if must_go && !can_punch {
+                lack.in_transit =
+                    lack.in_transit.max(found.size).max(new.map_or(0, |it| it.kind.size()));
             }
         }
-        Ok(gone)
+        Ok(())
+    }
+
+    /// Whether a file of the recorded build may have been changed. A record from before 0.7 shows only its length.
+    fn has_changed(&self, file: Entry, found: FileStat) -> bool {
+        match self.site.recall(file.path, found) {
+            Some((stamp, _)) => stamp.differs,
+            None => found.size != file.kind.size() || !self.stamps.is_empty(),
+        }
+    }
+
+    /// Notes which pieces a file lacks of the `new` one, and returns whether it differs from the base's `known` hashes.
+    fn compare_by_hashes(
+        &mut self,
+        lack: &mut Lack,
+        (path, found): (&str, FileStat),
+        known: Option<&[PieceHash]>,
+        new: Option<(&Manifest, Entry)>,
+    ) -> Result<bool> {
+        let hashes = self.site.hashes(path, found)?;
+        let is_changed = known != Some(&hashes);
+        let Some((target, new)) = new else { return Ok(is_changed) };
+        for (at, piece) in new.piece_numbers().enumerate() {
+            lack.is_lacking[piece] = hashes.get(at) != Some(&target.hashes()[piece]);
+            lack.is_from_full[piece] =
+                lack.is_lacking[piece] && (lack.is_from_full[piece] || is_changed);
+        }
+        Ok(is_changed)
     }
 
     /// Takes off what earlier runs have downloaded or staged.

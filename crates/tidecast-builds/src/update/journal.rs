@@ -41,7 +41,7 @@ pub struct Notes {
     pub route: Vec<(BuildId, Part)>,
     #[n(3)]
     pub replaced: Vec<Replaced>,
-    /// Whether no record names the base.
+    /// Whether no record names the base, or the folder does not bear it out.
     #[n(4)]
     pub is_guess: bool,
     /// Whether 0.5 began the update.

@@ -6,7 +6,7 @@ use crate::manifest::BuildId;
 
 /// What an install would do, as far as the folder's record and the names of its files show.
 ///
-/// It reads no file of a recorded game. Damage to those that a patch needs will cost more than it says.
+/// It reads the files only if the folder has no record. Damage to those that a patch needs will cost more than it says.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Plan {
     /// The build that the name stands for.
@@ -23,7 +23,7 @@ pub struct Plan {
     pub download_bytes: u64,
     /// The bytes of the new build that the folder lacks in their places.
     pub changed_bytes: u64,
-    /// About how much free room it needs, on a disk whose files can have holes.
+    /// About how much free room it needs. Where that depends on the disk or on a changed file, this is the most.
     pub room_bytes: u64,
 }
 

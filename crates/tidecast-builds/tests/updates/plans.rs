@@ -69,6 +69,25 @@ fn so_it_does_for_a_first_install_missing_files_and_a_patch_that_is_withdrawn() 
 }
 
 #[test]
+fn a_folder_with_no_record_is_up_to_date_only_if_its_bytes_are() {
+    let [first, second, _] = &trees();
+    let mut studio = Studio::publish(&[first, second], 1);
+    studio.withdraw(0);
+    let modded = first
+        .clone()
+        .edit("music/theme", |bytes| bytes[0] ^= 1)
+        .file("map-1", second.bytes("map-1"));
+    for (tree, need, changed) in [(&modded, Need::Update, 2 * MIB), (second, Need::Nothing, 0)] {
+        let mut player = <Player>::default();
+        tree.write_to(&mut player.disk);
+        crate::products::vouch(&mut player, "game");
+        let plan = player.try_plan(&studio, 1).unwrap();
+        assert_eq!((plan.need, plan.changed_bytes), (need, changed as u64));
+        assert_eq!(plan.download_bytes, player.get(&studio, 1).fetched);
+    }
+}
+
+#[test]
 fn a_preload_leaves_nothing_to_download() {
     let [first, second, _] = &trees();
     let studio = Studio::with_preload(&[first, second], 1, Some(1));

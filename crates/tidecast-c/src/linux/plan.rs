@@ -25,7 +25,7 @@ pub struct Plan {
     pub download_bytes: u64,
     /// The bytes of the new build that the folder lacks in their places.
     pub changed_bytes: u64,
-    /// About how much free room it needs, on a disk whose files can have holes.
+    /// About how much free room it needs. Where that depends on the disk or on a changed file, this is the most.
     pub room_bytes: u64,
     /// The hash of the build that the name stands for, which the option `expected_hash` pins.
     pub hash: [u8; 32],
