@@ -61,6 +61,15 @@ pub fn evict(file: &File, offset: u64, length: usize) -> io::Result<()> {
     }
 }
 
+/// Whether it has all of a file of this length. It also says so of one that this user may not write.
+pub fn holds(file: &File, length: u64) -> bool {
+    const STEP: u64 = 64 << 20;
+    (0..length).step_by(STEP as usize).all(|offset| {
+        let length = STEP.min(length - offset) as usize;
+        cached_pages(file, offset, length) == length.div_ceil(PAGE)
+    })
+}
+
 /// It is 0 for a file that can't be mapped, and all for one that this user may not write.
 #[allow(unsafe_code, reason = "no library wraps this call")]
 fn cached_pages(file: &File, offset: u64, length: usize) -> usize {

@@ -360,6 +360,10 @@ impl Disk for Folder {
         }
     }
 
+    fn is_cached(&mut self, path: &str, length: u64) -> bool {
+        self.is_local && self.file(path, false).is_ok_and(|file| page_cache::holds(file, length))
+    }
+
     fn prove(&mut self, path: &str) -> Result<Option<Proven>> {
         self.proofs += 1;
         if self.proofs == SYNCED_SINGLY && self.synced.is_none() {

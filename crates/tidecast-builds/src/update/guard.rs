@@ -65,6 +65,10 @@ impl Disk for Guard<'_> {
         self.disk.will_read(&self.spelling.of(path), range);
     }
 
+    fn is_cached(&mut self, path: &str, length: u64) -> bool {
+        self.disk.is_cached(&self.spelling.of(path), length)
+    }
+
     fn prove(&mut self, path: &str) -> Result<Option<Proven>> {
         self.disk.prove(&self.spelling.of(path))
     }

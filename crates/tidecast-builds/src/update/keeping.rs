@@ -241,7 +241,14 @@ pub fn confirm(site: &mut Site, departures: &[Departure]) -> Result<()> {
         }
     }
     site.enter(Stage::Checking, unread.iter().map(|(_, file)| file.size).sum());
-    site.read_ahead(&unread)?;
+    // A patch has just read most of them.
+    let mut uncached = Vec::new();
+    for (path, found) in unread {
+        if !site.read_from_cache(&path, found)? {
+            uncached.push((path, found));
+        }
+    }
+    site.read_ahead(&uncached)?;
     departures.iter().try_for_each(|departure| departure.confirm(site))
 }
 

@@ -260,6 +260,26 @@ impl<'a> Site<'a> {
         files.chunks(AT_ONCE).try_for_each(|files| self.fresh_hashes_of_all(files).map(drop))
     }
 
+    /// Hashes a file from the cache, if that has it all, and returns whether it did. That shows what was written to it,
+    /// and not what the disk has, so it is only for a file that is about to go.
+    pub fn read_from_cache(&mut self, path: &str, found: FileStat) -> Result<bool> {
+        if !self.disk.is_cached(path, found.size) {
+            return Ok(false);
+        }
+        let mut hashes = Vec::new();
+        for offset in (0..found.size).step_by(PIECE as usize) {
+            let length = PIECE.min(found.size - offset);
+            self.advance(length)?;
+            let bytes = &mut self.buffer[..length as usize];
+            if self.disk.read(path, offset, bytes).is_err() {
+                return Ok(false);
+            }
+            hashes.push(hash_piece(bytes));
+        }
+        self.seen.insert(self.key(path), (found.stamp, hashes.into()));
+        Ok(true)
+    }
+
     /// Gives an unpacker some bytes on this thread.
     pub fn feed(&mut self, unpacker: &Unpacker, offset: u64, bytes: &[u8]) -> Result<()> {
         let mut left = unpacker.room_needed();

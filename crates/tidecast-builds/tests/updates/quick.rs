@@ -129,8 +129,11 @@ fn files_whose_stamps_lie_are_neither_overwritten_nor_deleted_however_many_they_
     let studio = Studio::publish(&[&old, &new], 1);
     let mut player = with_lying_stamps(&studio);
     (0..16).for_each(|at| player.damage(&format!("save-{at}"), 0));
-    let own = player.tree();
+    let (own, mut tight) = (player.tree(), player.clone());
     player.get(&studio, 1);
+    tight.disk.is_tight = true;
+    tight.get(&studio, 1);
+    assert_eq!(tight.tree(), player.tree());
     let keep = |tree: Tree, at| {
         let kept_as = format!("save-{at}{}", if at < 8 { ".yours-1" } else { "" });
         tree.file(&kept_as, own.bytes(&format!("save-{at}")))
@@ -143,6 +146,7 @@ fn a_hotfix_in_a_long_file_reads_only_the_piece_that_it_replaces() {
     let studio = long_packs();
     let mut player = Player::with(&studio, 0);
     for number in [1, 0] {
+        player.disk.is_tight = number == 0;
         let costs = player.get_exactly(&studio, number);
         assert!(read(&costs) <= 3 * MIB, "it read {}", read(&costs));
     }
