@@ -1,5 +1,6 @@
-//! The reads, writes and syncs of one download to a file.
+//! The reads, writes and syncs of one download to a file, or to a folder.
 
+mod folder;
 mod sweep;
 
 use std::collections::{BTreeSet, VecDeque};
@@ -12,6 +13,7 @@ use tidecast_wire::code::{Coding, Generation, ROW_BYTES};
 use tidecast_wire::ids::BlockIndex;
 use tidecast_wire::layout::{BLOCK_LOG2, Layout, MAX_OBJECT_BYTES};
 
+use self::folder::Folder;
 use crate::rows::Rows;
 use crate::volume::{Calls, FileId, MEMORY, Volume};
 
@@ -34,6 +36,7 @@ pub struct Files {
     data: FileId,
     record: FileId,
     rows: Rows,
+    folder: Option<Folder>,
     swept: Swept,
     write_rate: Option<u64>,
     /// The blocks that no checkpoint has claimed, since when, and the bytes of them that the drive has not been given.
@@ -70,7 +73,7 @@ struct Swept {
 
 impl Files {
     /// New files, for a title that is scaled down as its drive says.
-    pub fn new(ScaledDrive { spec, scale }: ScaledDrive, scaled: Layout) -> Self {
+    pub fn new(ScaledDrive { spec, scale, folder }: ScaledDrive, scaled: Layout) -> Self {
         let length = ((scaled.length() as f64 * scale.max(1.0)) as u64).min(MAX_OBJECT_BYTES);
         let block_log2 = (scaled.block_log2() + scale.log2().ceil() as u8).min(*BLOCK_LOG2.end());
         let layout =
@@ -85,6 +88,7 @@ impl Files {
             layout,
             coding,
             data,
+            folder: folder.map(|kind| Folder::new(&mut volume, kind)),
             record: volume.create(PREALLOCATION),
             rows: Rows::new(&mut volume, &layout, write_rate),
             write_rate,
@@ -129,6 +133,7 @@ impl Files {
     pub fn write_block(&mut self, mut now: Duration, block: BlockIndex) -> Duration {
         for block in spread(block, self.scaled.0.blocks(), self.layout.blocks()) {
             now = self.volume.write(now, self.data, self.layout.block_range(block));
+            now = self.unpack(now, self.layout.block_len(block));
             self.claim(now, block);
         }
         now
@@ -164,6 +169,7 @@ impl Files {
             Work::Compute(time) => now + time,
             Work::WriteSpan(span) => {
                 let now = self.volume.write_direct(now, self.data, self.coding.span_range(span));
+                let now = self.unpack(now, self.coding.span_len(span));
                 self.coding.blocks_in(span).for_each(|block| self.claim(now, block));
                 now
             }
@@ -174,12 +180,10 @@ impl Files {
             Work::Sync(file) => self.volume.sync(now, file),
             Work::ReadBack(run) => {
                 let start = u64::from(run) * RUN;
-                self.volume.read(
-                    now,
-                    self.data,
-                    start..self.layout.length().min(start + RUN),
-                    false,
-                )
+                let run = start..self.layout.length().min(start + RUN);
+                let read = self.volume.read(now, self.data, run.clone(), false);
+                let Some(folder) = &mut self.folder else { return read };
+                folder.read_back(&mut self.volume, now..read, run.end - run.start)
             }
         }
     }
@@ -199,6 +203,10 @@ impl Files {
         let spans = self.coding.spans_of(generation).skip(held.len() >> self.coding.span_height());
         steps.extend(spans.map(Work::WriteSpan).chain([Work::Checkpoint]));
         steps.into_iter().map(Step).collect()
+    }
+
+    fn unpack(&mut self, now: Duration, bytes: usize) -> Duration {
+        self.folder.as_mut().map_or(now, |it| it.unpack(&mut self.volume, now, bytes as u64))
     }
 
     fn stored_len(&self, bytes: usize) -> u64 {
@@ -230,6 +238,11 @@ impl Files {
     fn checkpoint(&mut self, now: Duration) {
         self.unwritten = 0;
         self.volume.begin_sync(now, self.data);
+        if let Some(folder) = &mut self.folder {
+            // A folder has no record, and syncs its other bytes in place of one.
+            self.claims.clear();
+            folder.checkpoint(&mut self.volume, now);
+        }
         for block in std::mem::take(&mut self.claims) {
             let slot = real::slot(&self.layout, block)..real::slot(&self.layout, block + 1);
             self.volume.write(now, self.record, slot);

@@ -56,7 +56,7 @@ fn the_model_reads_and_writes_as_often_and_as_much_as_the_real_storage() {
     let mut storage =
         Storage::open(&mut sink, layout, &settings, Arc::new(move || _ = wake.send(()))).unwrap();
     storage.learn_hashes(HashList::of(&layout, &bytes).unwrap().into()).unwrap();
-    let drive = ScaledDrive { spec: DriveKind::Nvme.typical(), scale: 1.0 };
+    let drive = ScaledDrive { spec: DriveKind::Nvme.typical(), scale: 1.0, folder: None };
     let (files, began) = (&mut Files::new(drive, layout), Instant::now());
 
     compare("writing blocks", files, |files| {

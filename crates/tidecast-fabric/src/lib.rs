@@ -28,7 +28,9 @@ pub use counters::{
 };
 pub use fabric::{Fabric, Placement};
 pub use free_ports::FreePorts;
-pub use model::drive::{Access, Drive, DriveCounters, DriveKind, DriveSpec, ScaledDrive};
+pub use model::drive::{
+    Access, Drive, DriveCounters, DriveKind, DriveSpec, FolderKind, ScaledDrive,
+};
 pub use model::household::Household;
 pub use model::line::Addressee;
 pub use model::link_tree::Route;

@@ -82,6 +82,7 @@ impl Console {
         Some(ScaledDrive {
             spec: disk.kind.drawn(seeds.word(self.place.into())),
             scale: disk.scale.unwrap_or(1.0),
+            folder: disk.folder,
         })
     }
 

@@ -51,6 +51,18 @@ pub struct ScaledDrive {
     pub spec: DriveSpec,
     /// How many real bytes each of the console's stands for.
     pub scale: f64,
+    /// What the console unpacks its title to, unless it keeps it as one file.
+    pub folder: Option<FolderKind>,
+}
+
+/// A kind of game's folder.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum FolderKind {
+    /// Nearly all of it is in a few long files, which can't be compressed.
+    Packs,
+    /// It has 16,000 files for each GB of its title, and is a fifth longer than that.
+    LooseFiles,
 }
 
 /// One request to a drive. Offsets and lengths are in bytes.
@@ -94,6 +106,27 @@ pub struct Drive {
     /// Where each run of writes has got to, the oldest first.
     streams: [u64; WRITE_STREAMS],
     counters: DriveCounters,
+}
+
+impl FolderKind {
+    /// Both of them.
+    pub const ALL: [Self; 2] = [Self::Packs, Self::LooseFiles];
+
+    /// As a scenario spells it.
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Packs => "packs",
+            Self::LooseFiles => "loose-files",
+        }
+    }
+
+    /// Its length over its title's.
+    pub fn growth(self) -> f64 {
+        match self {
+            Self::Packs => 1.0,
+            Self::LooseFiles => 1.21,
+        }
+    }
 }
 
 impl DriveKind {

@@ -1,7 +1,7 @@
 //! The tables of a scenario file for Wi-Fi, disks and a link's neighbours.
 
 use serde::Deserialize;
-use tidecast_fabric::{Activity, DriveKind, Neighbours, Rival, Wifi};
+use tidecast_fabric::{Activity, DriveKind, FolderKind, Neighbours, Rival, Wifi};
 use tidecast_trust::units::{Rate, Span};
 
 /// The drives of a crowd's consoles.
@@ -12,6 +12,8 @@ pub struct ConsoleDisk {
     pub kind: DriveKind,
     /// How many times smaller than real ones the scenario's sizes and rates are.
     pub scale: Option<f64>,
+    /// What the consoles unpack their titles to, unless they keep each as one file.
+    pub folder: Option<FolderKind>,
 }
 
 #[derive(Deserialize)]

@@ -68,9 +68,10 @@ pub(super) fn with_caches(scenario: &Scenario, owed_bps: &[f64]) -> Vec<f64> {
 
 fn drive_time(scenario: &Scenario, customer: &Customer) -> f64 {
     let bytes = scenario.length_of(customer.title) as f64;
-    customer
-        .drive
-        .map_or(0.0, |it| it.scale * (bytes / it.spec.write_rate + bytes / it.spec.read_rate))
+    customer.drive.map_or(0.0, |drive| {
+        let bytes = bytes * drive.scale * drive.folder.map_or(1.0, |folder| folder.growth());
+        bytes / drive.spec.write_rate + bytes / drive.spec.read_rate
+    })
 }
 
 /// Each console's time, given the bits a second that all get under some conditions while some are downloading.
@@ -201,7 +202,7 @@ mod tests {
         assert_eq!(best(|it| it.faults = fault(Trouble::Backbone(Change::Cut))), [1.47, 1.47]);
         assert_eq!(best(|it| it.faults = fault(Trouble::Line(0, halved))), [0.99, 1.0]);
         assert_eq!(best(|it| it.customers[0].line.rival = Some(Rival::Bbr)), [2.0, 1.0]);
-        let drive = ScaledDrive { spec: DriveKind::HardDisk.typical(), scale: 848.0 };
+        let drive = ScaledDrive { spec: DriveKind::HardDisk.typical(), scale: 848.0, folder: None };
         assert_eq!(best(|it| it.customers[0].drive = Some(drive)), [4.0, 1.0]);
     }
 }

@@ -5,7 +5,7 @@ use std::str::FromStr;
 use std::time::Duration;
 
 use clap::ValueEnum;
-use tidecast_fabric::DriveKind;
+use tidecast_fabric::{DriveKind, FolderKind};
 use tidecast_wire::layout::MAX_OBJECT_BYTES;
 
 use super::{Size, Word, lab, random_links};
@@ -40,6 +40,8 @@ pub struct Case {
     pub skew: Duration,
     /// `disk=KIND` or `disk=mixed`: the drives that consoles have, in turn.
     pub drives: Vec<DriveKind>,
+    /// `folder=KIND`: what consoles unpack to those drives.
+    pub folder: Option<FolderKind>,
     /// `lab=NAME`: a scenario of the lab, which decides all of the above.
     pub lab: Option<Box<tidecast_report::Scenario>>,
     /// `sample=N`: a run has one in so many of that scenario's access links.
@@ -130,6 +132,9 @@ impl Case {
             "sample" => self.sample = count()?,
             "disk" if value == "mixed" => self.drives = DriveKind::ALL.into(),
             "disk" => self.drives = vec![DriveKind::ALL.into_iter().find(|it| it.name() == value)?],
+            "folder" => {
+                self.folder = Some(FolderKind::ALL.into_iter().find(|it| it.name() == value)?)
+            }
             "line" => {
                 let (least, most) = value.split_once('-').unwrap_or((value, value));
                 self.lines_mbit = (rate(least)?, rate(most)?);
@@ -159,6 +164,7 @@ impl FromStr for Case {
             basic_mbit: None,
             skew: Duration::ZERO,
             drives: Vec::new(),
+            folder: None,
             lab: None,
             sample: 1,
         };

@@ -77,7 +77,11 @@ impl Sharing<'_> {
     pub fn drive(&mut self, console: usize) -> Option<ScaledDrive> {
         let kind = self.case.drives.iter().cycle().nth(console)?;
         let drawn = kind.drawn(self.rng.random());
-        Some(ScaledDrive { spec: self.usually(kind.typical(), &[drawn]), scale: self.scale })
+        Some(ScaledDrive {
+            spec: self.usually(kind.typical(), &[drawn]),
+            scale: self.scale,
+            folder: self.case.folder,
+        })
     }
 
     /// The shared link, if it has neighbours or a lower-effort class. Alone, they would fill about half of it.

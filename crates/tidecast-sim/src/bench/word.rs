@@ -160,6 +160,7 @@ Settings:
   link=MBIT, line=MBIT or line=LEAST-MOST
   fastest=MBIT      The fastest line on sale, which decides the layers
   gb=GB             The title's real length
+  folder=KIND       packs or loose-files: what consoles that have a disk unpack the title to
   scale=N           What bytes and rates are divided by
   queue=MS          The line's and the access point's queue
   basic=MBIT        The access point's basic rate

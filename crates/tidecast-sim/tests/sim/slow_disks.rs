@@ -29,7 +29,7 @@ fn hard_disk(faults: &[(u64, u64, Trouble)]) -> Scenario {
         Scenario { provider, length: LENGTH, scale, faults, ..Scenario::steady(3, 1) };
     let customer = &mut scenario.customers[0];
     (customer.arrives, customer.rate_bps) = (Duration::from_secs(5), bps(300));
-    customer.drive = Some(ScaledDrive { spec: DriveKind::HardDisk.typical(), scale });
+    customer.drive = Some(ScaledDrive { spec: DriveKind::HardDisk.typical(), scale, folder: None });
     scenario
 }
 
@@ -83,6 +83,14 @@ fn figure(case: &str, seed: u64, name: &str) -> f64 {
     let summary = Table::play(&[row], seed, 1).rows.remove(0);
     assert_eq!(summary.breaches, [""; 0]);
     summary.figures[name]
+}
+
+#[test]
+fn a_folder_of_packs_ends_about_as_soon_as_a_file_and_loose_files_end_later() {
+    let case = |folder| format!("calm+line=300+disk=hard-disk+gb=4+scale=40{folder}");
+    let [file, packs, loose] = ["", "+folder=packs", "+folder=loose-files"]
+        .map(|folder| figure(&case(folder), 1, "last_wait_s"));
+    assert!(packs < 1.15 * file && loose > 1.15 * file, "{packs} and {loose} against {file}");
 }
 
 /// Only the true scale shows this. The seed's drive is the slowest eMMC, and its first dwell leaves a generation short.
