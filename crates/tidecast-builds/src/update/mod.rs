@@ -57,7 +57,7 @@ use statement::{Found, Statement};
 use survey::Survey;
 use tidecast_console::{Name, Refusal};
 use tidecast_wire::product::Product;
-use transaction::Transaction;
+use transaction::{Transaction, Unpacked};
 pub use unpack::Unpacker;
 pub(crate) use work::JOURNAL;
 use work::{TAKEN, Work};
@@ -407,23 +407,32 @@ impl<'a> Update<'a> {
                 .run();
         }
         self.work.make(&mut self.site.disk)?;
+        let mut to_unpack = u64::MAX;
         if let [(id, part)] = &titles[..]
             && !self.work.stores(&mut self.site.disk, part)?
-            && self.travel_unpacking(route, (*id, part), patches.first())?
         {
-            return Ok(());
+            match self.travel_unpacking(route, (*id, part), patches.first())? {
+                Unpacked::Wholly => return Ok(()),
+                Unpacked::ShortOfRoom(needed) => to_unpack = needed,
+            }
         }
-        self.make_room(&titles, is_first)?;
+        self.make_room(&titles, is_first).map_err(|error| match error {
+            Error::DiskFull { needed } => Error::DiskFull { needed: needed.min(to_unpack) },
+            error => error,
+        })?;
+        for (_, part) in &titles {
+            self.work.remove_unpacking(&mut self.site.disk, part)?;
+        }
         self.travel_storing(&titles, patches)
     }
 
-    /// Takes one title, and does not store it. Returns `false` if there is no room for that.
+    /// Takes one title, and does not store it.
     fn travel_unpacking(
         &mut self,
         mut route: Route,
         (id, part): (BuildId, &Part),
         patch: Option<&Patch>,
-    ) -> Result<bool> {
+    ) -> Result<Unpacked> {
         self.arriving = patch.cloned();
         let end = if part.length < WORTH_A_CHANNEL { part.length } else { part.frames_at };
         let mut head = self.site.source.fetch(part, slice::from_ref(&(0..end)))?.swap_remove(0);
@@ -436,11 +445,11 @@ impl<'a> Update<'a> {
         self.aim_at(route.end().clone());
         let mut transaction =
             Transaction::new(&mut self.site, &mut self.journal, route, &self.index.full);
-        if !transaction.unpack_route(&arrived)? {
-            return Ok(false);
+        if let short @ Unpacked::ShortOfRoom(_) = transaction.unpack_route(&arrived)? {
+            return Ok(short);
         }
         self.arriving = None;
-        transaction.run().map(|()| true)
+        transaction.run().map(|()| Unpacked::Wholly)
     }
 
     /// Stores all of these titles before the old build loses a byte.

@@ -49,6 +49,15 @@ pub struct Transaction<'a, 's> {
     buffers: Buffers,
 }
 
+/// How a try to unpack a title has ended.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Unpacked {
+    Wholly,
+    /// It would need so many more bytes beside the old build. A stored title may need fewer, since old bytes can
+    /// then make way.
+    ShortOfRoom(u64),
+}
+
 impl<'a, 's> Transaction<'a, 's> {
     /// `journal` names the target, and is written when the time comes.
     pub fn new(
@@ -82,17 +91,16 @@ impl<'a, 's> Transaction<'a, 's> {
     }
 
     /// Stages all that a route of one title gives, as that arrives. `arrived` are the first bytes of its frames.
-    /// Returns `false` if there is no room for that beside the old build, so that the title must be stored.
-    pub fn unpack_route(&mut self, arrived: &[u8]) -> Result<bool> {
+    pub fn unpack_route(&mut self, arrived: &[u8]) -> Result<Unpacked> {
         let [leg] = &self.route.legs[..] else { panic!("a chain of patches must be stored") };
         let title = leg.title.clone();
         let survey = Survey::take(self.site, self.journal, Stage::Checking)?;
         self.find_staged()?;
-        let is_unpacked = self.unpack(&survey, &title, arrived)?;
-        if is_unpacked {
+        let unpacked = self.unpack(&survey, &title, arrived)?;
+        if unpacked == Unpacked::Wholly {
             self.route.legs.clear();
         }
-        Ok(is_unpacked)
+        Ok(unpacked)
     }
 
     /// Stages what it can without harm to the old build while the last title arrives, and waits for the rest.
@@ -194,23 +202,38 @@ impl<'a, 's> Transaction<'a, 's> {
         Ok(())
     }
 
-    /// Stages the missing pieces that a title gives, as it arrives. Returns `false` if it must be stored instead.
-    fn unpack(&mut self, survey: &Survey, title: &Title, arrived: &[u8]) -> Result<bool> {
-        let Some(stager) = self.plan_unpacking(survey, title)? else { return Ok(false) };
+    /// Stages the missing pieces that a title gives, as it arrives.
+    fn unpack(&mut self, survey: &Survey, title: &Title, arrived: &[u8]) -> Result<Unpacked> {
+        let has_old_build = self.journal.builds().skip(1).any(|build| build.size() > 0);
+        let may_free = has_old_build || !survey.leaving.is_empty() || !survey.moved.is_empty();
+        match self.try_unpack((survey, may_free), title, arrived) {
+            Err(Error::DiskFull { needed }) if may_free => Ok(Unpacked::ShortOfRoom(needed)),
+            outcome => outcome.map(|()| Unpacked::Wholly),
+        }
+    }
+
+    /// `may_free` says whether there are old bytes that a stored title could free.
+    fn try_unpack(
+        &mut self,
+        (survey, may_free): (&Survey, bool),
+        title: &Title,
+        arrived: &[u8],
+    ) -> Result<()> {
+        let stager = self.plan_unpacking((survey, may_free), title)?;
         let unpacker = Arc::new(Unpacker::new(&mut self.site.disk, stager)?);
         let outcome = self.feed(survey, &unpacker, arrived);
         self.site.source.stop();
         let is_staged = self.staged.last_mut().expect("it has the target");
         unpacker.staged().into_iter().for_each(|piece| is_staged[piece] = true);
         match outcome {
-            // Another program has taken the room. A new plan says how much is needed, or does with less.
+            // Another program has taken the room. A new plan says how much is needed.
             Err(error) if error.is_disk_full() => {
-                self.plan_unpacking(survey, title)?.map_or(Ok(false), |_| Err(error))
+                self.plan_unpacking((survey, may_free), title).and(Err(error))
             }
             Err(error) => Err(error),
             Ok(()) => {
                 unpacker.save(&mut self.site.disk)?;
-                self.route.work.remove_unpacking(&mut self.site.disk, &title.part).map(|()| true)
+                self.route.work.remove_unpacking(&mut self.site.disk, &title.part)
             }
         }
     }
@@ -225,23 +248,22 @@ impl<'a, 's> Transaction<'a, 's> {
         self.site.source.finish()
     }
 
-    /// It is `None` if old bytes may have to make way for the new, which they can only once all has arrived.
-    fn plan_unpacking(&mut self, survey: &Survey, title: &Title) -> Result<Option<Stager>> {
+    /// Fails if the pieces don't fit beside the old bytes, which can make way only once all has arrived.
+    fn plan_unpacking(
+        &mut self,
+        (survey, may_free): (&Survey, bool),
+        title: &Title,
+    ) -> Result<Stager> {
         let (build, work) = (self.journal.target.clone(), self.route.work.clone());
         let needs = Needs::new(&title.table, &build, |piece| self.is_missing(survey, piece));
         // Rows and fragments give their room to the pieces that they become.
-        let held = work.unpacking(&mut self.site.disk, &title.part)?.into_iter().map(|it| it.1);
-        let pieces = needs.costs.iter().sum::<u64>().saturating_sub(held.sum());
-        let (budget, has_begun) = (self.budget(survey, &[])?, self.journal.notes.is_binding);
-        // Once some is staged, to store the title instead would be to fetch that again. Rows can make way.
-        let is_begun = self.staged.last().is_some_and(|it| it.contains(&true));
-        let scratch = if is_begun { 0 } else { scratch_for(&title.part) };
-        let has_old_build = self.journal.builds().skip(1).any(|build| build.size() > 0);
-        if !has_old_build && survey.leaving.is_empty() && survey.moved.is_empty() {
-            budget.check_fits(pieces, has_begun)?;
-        } else if budget.check_fits(pieces + scratch, has_begun).is_err() {
-            return work.remove_unpacking(&mut self.site.disk, &title.part).map(|()| None);
-        }
+        let held: u64 =
+            work.unpacking(&mut self.site.disk, &title.part)?.iter().map(|it| it.1).sum();
+        let pieces = needs.costs.iter().sum::<u64>().saturating_sub(held);
+        // Once some has arrived, to store the title instead would be to fetch that again. Rows can make way.
+        let is_begun = held > 0 || self.staged.last().is_some_and(|it| it.contains(&true));
+        let scratch = if may_free && !is_begun { scratch_for(&title.part) } else { 0 };
+        self.budget(survey, &[])?.check_fits(pieces + scratch, self.journal.notes.is_binding)?;
         let base = &self.route.base;
         let old = (Some(&title.part) != self.full).then(|| {
             let places = base.files().map(|file| (file, survey.old(self.site, file.path)));
@@ -252,7 +274,7 @@ impl<'a, 's> Transaction<'a, 's> {
         let (part, table) = (title.part.clone(), title.table.clone());
         let has_holes = self.site.disk.room()?.can_punch;
         let useful = Needs::new(&table, &build, |piece| !survey.is_kept[piece]).places;
-        Ok(Some(Stager { part, table, build, needs, useful, old, work, has_holes }))
+        Ok(Stager { part, table, build, needs, useful, old, work, has_holes })
     }
 
     /// Sees to it that frames are stored for every piece that is missing.
@@ -281,10 +303,11 @@ impl<'a, 's> Transaction<'a, 's> {
             if batches.is_empty()
                 && self.is_most_of_the_rest(&needs)
                 && !self.route.work.stores(&mut self.site.disk, full)?
-                && self.unpack(survey, &title, &[])?
+                && self.unpack(survey, &title, &[])? == Unpacked::Wholly
             {
                 return Ok(batches);
             }
+            self.route.work.remove_unpacking(&mut self.site.disk, full)?;
             let needs = Needs::new(&title.table, &build, |it| {
                 is_lacking(it) && self.is_missing(survey, it)
             });

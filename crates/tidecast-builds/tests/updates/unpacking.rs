@@ -229,11 +229,17 @@ fn a_staged_piece_that_the_disk_has_lost_never_gets_a_name() {
 }
 
 /// Plays an update that rewrites 80 MiB from a patch of 40, and ends after so many steps or when all is staged. The next has `free` bytes.
-fn resume_with_less_room(steps: Option<usize>, free: usize) -> Costs {
+/// If that is refused, a third has just as many more as the error names. Returns those, and the costs of the last.
+fn resume_with_less_room(steps: Option<usize>, free: usize) -> (usize, Costs) {
+    resume_patch_with_less_room(40, steps, free)
+}
+
+/// The same, if so many MiB are only moved, and the patch has the rest.
+fn resume_patch_with_less_room(moved: usize, steps: Option<usize>, free: usize) -> (usize, Costs) {
     let _turn = take_turn();
     let old = Tree::default().file("main.pak", noise(1, 80 * MIB));
-    let new = [&noise(2, 40 * MIB), &old.bytes("main.pak")[1..=40 * MIB]].concat();
-    let (home, mut costs) = (TempDir::new().unwrap(), Costs::default());
+    let new = [&noise(2, (80 - moved) * MIB), &old.bytes("main.pak")[1..=moved * MIB]].concat();
+    let (home, mut more, mut costs) = (TempDir::new().unwrap(), 0, Costs::default());
     let studio = Studio::publish(&[&old, &old.clone().file("main.pak", new)], 1);
     with_private_mounts(|| {
         system(&format!("mount -t tmpfs -o size=400m tmpfs {}", home.path().display()));
@@ -243,26 +249,45 @@ fn resume_with_less_room(steps: Option<usize>, free: usize) -> Costs {
         drop(running);
         let disk = rustix::fs::statvfs(home.path()).unwrap();
         let size = ((disk.f_blocks - disk.f_bavail) * disk.f_frsize) as usize + free;
-        system(&format!("mount -o remount,size={size} {}", home.path().display()));
-        costs = player(&home).get_exactly(&studio, 1);
+        let resize =
+            |size| system(&format!("mount -o remount,size={size} {}", home.path().display()));
+        resize(size);
+        let mut second = player(&home);
+        costs = match second.try_get(&studio, 1) {
+            Err(Error::DiskFull { needed }) => {
+                drop(second);
+                more = needed as usize;
+                resize(size + more);
+                player(&home).get(&studio, 1)
+            }
+            outcome => outcome.map(|_| second.costs).unwrap(),
+        };
+        assert_eq!(player(&home).tree(), studio.trees[1]);
     });
-    costs
+    (more, costs)
 }
 
 #[test]
 fn an_update_that_is_staged_needs_neither_its_patch_again_nor_the_room_for_it() {
-    let costs = resume_with_less_room(None, 2 * MIB);
-    assert_eq!((costs.downloaded(), costs.fetched), (0, 0));
+    let (more, costs) = resume_with_less_room(None, 2 * MIB);
+    assert_eq!((more, costs.downloaded(), costs.fetched), (0, 0, 0));
 }
 
 #[test]
 fn one_that_is_half_staged_goes_on_if_the_rest_fits() {
-    let unpacked = resume_with_less_room(Some(40), 70 * MIB).unpacked as usize;
-    assert!((1..30 * MIB).contains(&unpacked), "{unpacked}");
+    let (more, Costs { unpacked, .. }) = resume_with_less_room(Some(40), 70 * MIB);
+    assert!(more == 0 && (1..30 * MIB).contains(&(unpacked as usize)), "{more} and {unpacked}");
 }
 
 #[test]
 fn and_otherwise_its_staged_pieces_make_way_for_the_patch() {
-    let costs = resume_with_less_room(Some(40), 35 * MIB);
-    assert!(costs.unpacked == 0 && costs.punched > 0, "{costs:?}");
+    let (more, costs) = resume_with_less_room(Some(40), 35 * MIB);
+    assert!(more == 0 && costs.unpacked == 0 && costs.punched > 0, "{more} and {costs:?}");
+}
+
+/// The patch is nearly as long as its pieces, so to store it would take their room and more.
+#[test]
+fn one_that_is_nearly_staged_asks_only_for_the_room_of_its_rest() {
+    let (more, costs) = resume_patch_with_less_room(4, None, 0);
+    assert!((1..MIB).contains(&more) && costs.downloaded() == 0, "{more} and {costs:?}");
 }
