@@ -35,12 +35,12 @@ These are from the dev profile on a busy machine, for 5 million IPv4 addresses a
 
 | Work | Time |
 |---|---|
-| Parse and sort 299 MB of lines into a table of 87 MB | 7.7 to 8.0 s |
+| Parse and sort 299 MB of lines into a table of 87 MB | 6.7 to 8.0 s |
 | Read and check that table | 0.1 s |
 | Take 1,000 changes | 10 ms |
-| Fold in 100,000 | 1.7 to 1.9 s |
-| Search for an address | 2.8 to 3.4 µs |
-| Search only 60,000 changes | 0.27 µs |
+| Fold in 100,000 | 1.2 to 1.9 s |
+| Search for an address | 2.7 to 5.1 µs |
+| Search only 60,000 changes | 0.13 to 0.17 µs |
 
 Three real edges with 100,000 links shared three cores with the command:
 
@@ -51,6 +51,8 @@ Three real edges with 100,000 links shared three cores with the command:
 | 200,000 changes | 3.2 s | |
 | A start after every edge was killed | 4.1 s, of which the fleet always waits 2.5 | 230 MB in all |
 
-A search costs about a dozen misses of the cache, beside 400 µs for the handshake that needs it. The parser is on one core, and most of its time goes in finding each line's link among 200,000.
+A search costs little beside the 400 µs of the handshake that needs it. An index of every 64th key was meant to spare it most misses of the cache, and that was a wrong guess.
+In three alternate runs, a search of the whole feed took 3.9 to 5.3 µs without the index and 4.8 to 5.1 with it. It stays because it halved the search of the changes, from 0.30 to 0.36 µs, and every console gets that after every update.
+Neither that search nor the parser, which is on one core, has been profiled. The fuzzer tried 320,000 inputs on the parser and the table's reader, and found nothing.
 
-A sample feed was saved again in 45 ways that people and spreadsheets use. None was misread: 22 gave the same feed, and the others were refused with their lines named. Those include swapped and extra columns, which could be part of a link's name.
+A sample feed was saved again in 45 ways that people and spreadsheets use. None was misread: 22 gave the same feed, and the others were refused. Those include swapped and extra columns, which could be part of a link's name.

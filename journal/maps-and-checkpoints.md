@@ -31,7 +31,10 @@ Such a map used to yield to any other that had landed since the fork, which [los
 | When | After 128 entries, or an eighth of its own size in new ones | On a timer, a large state would be written for nothing |
 | Whether entries leave memory | No | The node mends its copy from them, and does no I/O |
 
-So one pass of BLAKE3 over the copy still grows with age, and so does the table of decided edits, by about 20 bytes for each. The index of builds' indexes and the unfinished lists moved from `Chain` into `State`, so that a checkpoint is just a `State`.
+A checkpoint is no quicker to read than its entries if the state is as large as they are. With 500,000 revoked consoles, it took `status` only from 1.1 s to 0.9 s. But a command only needs its copy's last entry, unless the fleet has more.
+So a checkpoint has a cover of its own, which names its entries, and `status` then takes 0.05 s. A start of three such edges took 6.6 s with no checkpoint, and 4.6 and 6.1 s with one.
+
+One pass of BLAKE3 over the copy still grows with age, and so does the table of decided edits, by about 20 bytes for each. The index of builds' indexes and the unfinished lists moved from `Chain` into `State`, so that a checkpoint is just a `State`.
 
 ## A lower rate
 
@@ -64,3 +67,14 @@ Three real edges shared the three cores:
 
 Operators keep a file of the map, and set all of it to drop or add a relay or to slow a link. Rival studios publish builds of two products, give products and take each other's names.
 Machines store checkpoints at random, which are then damaged, or swapped for any other that was ever stored. After each harm to a disk, and at random, that disk is read with and without its checkpoint.
+
+Of 150 seeds, these failed when one thing was broken on purpose:
+
+| Broken | Seeds |
+|---|---|
+| A checkpoint leaves out the products | 115 |
+| It has entries that are not confirmed | 61 |
+| It is not compared with its entries | 5 |
+| A dropped relay waits for the archive | 10 |
+| A lower rate does | 8 |
+| A lost map yields to any other | None, so a script plays that |

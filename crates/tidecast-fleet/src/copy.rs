@@ -19,7 +19,7 @@ use tidecast_trust::ArchiveKey;
 use crate::archive::Relocation;
 use crate::error::Error;
 use crate::history::chain::{Chain, Checkpointed, page};
-use crate::history::checkpoint::Checkpoint;
+use crate::history::checkpoint::{COVER_BYTES, Checkpoint};
 use crate::history::edit::Edit;
 use crate::history::entry::{ArchiveId, Place, Stamp};
 use crate::history::memory::MemoryLimit;
@@ -98,13 +98,8 @@ impl CopyBytes {
         key: &ArchiveKey,
         memory: Option<MemoryLimit>,
     ) -> Result<(Chain, Notes, bool), Flaw> {
-        let (expected, mut entries) =
-            (self.synced.unwrap_or(self.history.len() as u64), Vec::new());
-        while let Ok(length) = self.history.try_get_u32()
-            && length as usize <= self.history.len()
-        {
-            entries.push(self.history.split_to(length as usize));
-        }
+        let expected = self.synced.unwrap_or(self.history.len() as u64);
+        let entries = entries_in(self.history);
         let mut chain = Chain::new(key).within(memory);
         chain.resume_from(&std::mem::take(&mut self.checkpoint), &entries);
         let mut is_damaged = false;
@@ -164,6 +159,15 @@ impl LocalCopy {
             Err(cause) if cause.kind() == ErrorKind::NotFound => Ok(Chain::new(key)),
             Err(cause) => Err(disk_error(folder, &cause)),
         }
+    }
+
+    /// The last entry of a folder's copy, if its checkpoint shows that without a replay.
+    pub fn quick_head(folder: &Path, key: &ArchiveKey) -> Option<Place> {
+        let mut cover = [0; COVER_BYTES];
+        File::open(folder.join(CHECKPOINT_FILE)).ok()?.read_exact(&mut cover).ok()?;
+        // It takes no lock. An entry that is being added is only left out.
+        let entries = entries_in(fs::read(folder.join(COPY_FILE)).ok()?.into());
+        Chain::new(key).last_of(&cover, &entries)
     }
 
     /// The chain that it holds.
@@ -315,6 +319,15 @@ pub fn first_damaged(folder: &Path, synced: &[Bytes]) -> Option<Place> {
     };
     let is_conclusive = compare().err().is_none_or(shows_damage);
     synced.get(sound).filter(|_| is_conclusive).map(|sealed| Place::of(sound as u64 + 1, sealed))
+}
+
+/// The whole entries of a history's file.
+fn entries_in(mut history: Bytes) -> Vec<Bytes> {
+    let next = || {
+        let length = history.try_get_u32().ok()? as usize;
+        (length <= history.len()).then(|| history.split_to(length))
+    };
+    std::iter::from_fn(next).collect()
 }
 
 fn open_history(folder: &Path) -> io::Result<File> {

@@ -1,5 +1,6 @@
 //! The operator's side of the fleet's history: beginning it, checking it, and the folder's copy.
 
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -155,9 +156,13 @@ pub(super) async fn compare(
     if !fleet.has_archive_key() {
         return Ok(());
     }
-    let (path, key) = (fleet.path().to_owned(), fleet.archive_key()?);
-    let read = spawn_blocking(move || LocalCopy::chain_in(&path, &key)).await;
-    let chain = read.map_err(|cause| Error::Start(cause.into()))??;
+    if !unconfirmed::has_any(fleet)
+        && let Some(known) = read_copy(fleet, LocalCopy::quick_head).await?
+        && head_within(fleet, wait).await? == known
+    {
+        return Ok(());
+    }
+    let chain = read_copy(fleet, LocalCopy::chain_in).await??;
     let finding = Request::NoteLoss { lacked: chain.head() };
     let outcome = follow(fleet, chain, wait, may_write).await;
     if may_write && matches!(outcome, Err(Error::LostHistory(_))) {
@@ -167,6 +172,21 @@ pub(super) async fn compare(
     outcome
 }
 
+async fn read_copy<T: Send + 'static>(
+    fleet: &FleetDir,
+    read: fn(&Path, &ArchiveKey) -> T,
+) -> Result<T, Error> {
+    let (path, key) = (fleet.path().to_owned(), fleet.archive_key()?);
+    spawn_blocking(move || read(&path, &key)).await.map_err(|cause| Error::Start(cause.into()))
+}
+
+async fn head_within(fleet: &FleetDir, wait: Duration) -> Result<Place, Error> {
+    let late = |_| Error::NoQuorum { waited: wait, cause: "no edge answered for it".into() };
+    let Head { place, .. } =
+        timeout(wait, ask_fleet(fleet, &Request::Head {})).await.map_err(late)??;
+    Ok(place)
+}
+
 /// The copy is locked only while it is read or written, so a command that waits holds up no other.
 async fn follow(
     fleet: &FleetDir,
@@ -174,9 +194,7 @@ async fn follow(
     wait: Duration,
     may_write: bool,
 ) -> Result<(), Error> {
-    let late = |_| Error::NoQuorum { waited: wait, cause: "no edge answered for it".into() };
-    let head = timeout(wait, ask_fleet(fleet, &Request::Head {})).await.map_err(late)?;
-    let (known, Head { place, .. }) = (chain.head(), head?);
+    let (known, place) = (chain.head(), head_within(fleet, wait).await?);
     if place.slot <= known.slot && place != known {
         return Err(Error::LostHistory(known.slot));
     }
@@ -203,7 +221,11 @@ async fn follow(
         extend(&mut chain.clone(), sealed, known)?;
     } else if can_keep && place != known {
         let mut copy = LocalCopy::open(fleet.path())?;
-        let kept = copy.chain(&fleet.archive_key()?)?.head();
+        let key = fleet.archive_key()?;
+        let kept = match LocalCopy::quick_head(fleet.path(), &key) {
+            Some(head) => head,
+            None => copy.chain(&key)?.head(),
+        };
         if chain.contains(kept) {
             copy.save(&chain, kept.slot)?;
         }

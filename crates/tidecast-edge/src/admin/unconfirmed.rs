@@ -31,7 +31,7 @@ pub(super) async fn compare(
     head: Place,
     can_keep: bool,
 ) -> Result<(), Error> {
-    if (confirmed.contains(head) || !can_keep) && !file(fleet).exists() {
+    if (confirmed.contains(head) || !can_keep) && !has_any(fleet) {
         return Ok(());
     }
     let fetched = fetch(fleet, &confirmed, head).await?;
@@ -94,9 +94,13 @@ async fn fetch(fleet: &FleetDir, confirmed: &Chain, head: Place) -> Result<Chain
     Ok(chain)
 }
 
+pub(super) fn has_any(fleet: &FleetDir) -> bool {
+    file(fleet).exists()
+}
+
 /// The folder's copy with the entries that follow it, if any do.
 pub(super) fn chain(fleet: &FleetDir) -> Result<Option<Chain>, Error> {
-    if !fleet.has_archive_key() || !file(fleet).exists() {
+    if !fleet.has_archive_key() || !has_any(fleet) {
         return Ok(None);
     }
     let confirmed = LocalCopy::chain_in(fleet.path(), &fleet.archive_key()?)?;

@@ -25,7 +25,7 @@ pub(super) struct PrefixTable(BTreeMap<Width, Run>);
 struct Run {
     width: Width,
     records: Bytes,
-    /// How each stretch of its records begins. These stay in the cache, so a search of millions misses it only a few times.
+    /// How each stretch of its records begins. Numbers are quicker to compare than keys of any length.
     fences: Arc<[u64]>,
 }
 

@@ -99,13 +99,16 @@ fn the_feed_outlasts_a_restart_and_reaches_edges_whose_own_is_old_or_damaged() {
     let file = |edge, name| work.path(&format!("fleet/edge-{edge}/data/{name}"));
     let stored = |edge| ["feed", "feed-changes"].map(|name| fs::read(file(edge, name)).ok());
     let all_are = |feed: &_| wait_for("the feed", || (0..3).all(|edge| stored(edge) == *feed));
+    // Most edges have stored an update when its command returns.
+    let level = || {
+        wait_for("every edge", || stored(0) == stored(1) && stored(1) == stored(2));
+        stored(0)
+    };
     feed(&work, "10.1.0.1, pon-1\n10.1.0.2, pon-1", "");
-    let old = stored(0);
-    all_are(&old);
+    let old = level();
     feed(&work, "10.1.0.2, pon-2", "--changes");
-    wait_for("the change", || stored(0) != old);
-    let new = stored(0);
-    all_are(&new);
+    let new = level();
+    assert_ne!(old, new);
 
     assert!(up.stop(Signal::INT).success());
     fs::write(file(0, "feed-changes"), old[1].as_ref().unwrap()).unwrap();

@@ -70,4 +70,12 @@ fn a_large_map_is_stored_once_and_checkpoints_change_nothing_however_they_are_ha
     }
     work.status();
     wait_for("new ones", || files.iter().all(|file| fs::metadata(file).unwrap().len() > 100_000));
+
+    // The folder's checkpoint hides no damage to the entries that it covers.
+    let whole = fs::read(work.path("fleet/history")).unwrap();
+    let mut damaged = whole.clone();
+    damaged[50_000] ^= 1;
+    fs::write(work.path("fleet/history"), damaged).unwrap();
+    work.status();
+    assert!(fs::read(work.path("fleet/history")).unwrap().starts_with(&whole));
 }
