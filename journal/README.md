@@ -122,6 +122,9 @@ it is. Commit 400fe04 is version 0.1.0. The carousel is whole for the last time 
 | [Fault seeds](fault-seeds.md) | What breaks promise 3 once in thousands of runs? |
 | [Reports](reports.md) | How seldom can a console speak? |
 | [Key passes](key-passes.md) | How does a member get keys while no edge can take it? |
+| [Downloads with no place](downloads-with-no-place.md) | How does a running download outlast its edge in a full fleet? |
+| [Sealing keys](sealing-keys.md) | Under which key are passes sealed, and what ends it? |
+| [Keeping places](keeping-places.md) | What does an edge do with its consoles while it has no majority, and who gets a free place? |
 | [Key slots](key-slots.md) | How does a crowd's cost become even, and small? |
 | [Admission](admission.md) | How fast can an edge take newcomers? |
 | [Out of CPU](out-of-cpu.md) | How does an edge find its own limit? |

@@ -16,6 +16,7 @@ mod link_metrics;
 mod load;
 pub mod memory;
 pub mod metrics;
+mod pass_keys;
 mod relay_metrics;
 mod repeaters;
 mod run;

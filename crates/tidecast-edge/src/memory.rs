@@ -13,6 +13,8 @@ use crate::context::Context;
 const LEAST: (u64, u64) = (256 << 20, 40 << 20);
 /// That leaves room for so many consoles, and each further one takes so many bytes.
 const CONSOLES: (u64, u64) = (1000, 30_000);
+/// The memory of a machine that hides its own, as systemd's `ProcSubset` does.
+const ASSUMED_MACHINE: u64 = 8 << 30;
 /// The stack of each thread that waits for the disk. A busy edge has dozens, and a limit counts all
 /// of a stack, used or not.
 pub(crate) const STACK_BYTES: usize = 512 << 10;
@@ -51,8 +53,7 @@ pub(crate) fn of_edge(threads: Option<usize>) -> Option<MemoryLimit> {
 /// What a process with this `status` has left under the nearest of its limits.
 fn left(status: &str, addresses: Option<u64>, data: Option<u64>, group: Option<u64>) -> u64 {
     let under = |(limit, field, kept): (Option<u64>, &str, u64)| {
-        let used = status.lines().find_map(|line| line.strip_prefix(field)?.strip_suffix("kB"))?;
-        Some(limit?.saturating_sub(used.trim().parse::<u64>().ok()? * 1024 + kept))
+        Some(limit?.saturating_sub(bytes_in(status, field)? + kept))
     };
     let limits = [
         (addresses, "VmSize:", KEPT_ADDRESSES),
@@ -60,6 +61,24 @@ fn left(status: &str, addresses: Option<u64>, data: Option<u64>, group: Option<u
         (group, "RssAnon:", 0),
     ];
     limits.into_iter().filter_map(under).min().unwrap_or(u64::MAX)
+}
+
+/// A figure in one of the kernel's tables of memory.
+fn bytes_in(table: &str, field: &str) -> Option<u64> {
+    let kib = table.lines().find_map(|line| line.strip_prefix(field)?.strip_suffix("kB"))?;
+    Some(kib.trim().parse::<u64>().ok()? * 1024)
+}
+
+/// How many consoles an edge takes if its config does not say.
+pub(crate) fn default_connections(limit: Option<MemoryLimit>) -> u64 {
+    let machine = bytes_in(&fs::read_to_string("/proc/meminfo").unwrap_or_default(), "MemTotal:");
+    connections_within(machine.unwrap_or(ASSUMED_MACHINE), limit.map(|it| it.spare))
+}
+
+/// Half of the machine's memory is left for titles in the page cache.
+fn connections_within(machine_bytes: u64, spare: Option<SpareMemory>) -> u64 {
+    let half = SpareMemory(machine_bytes / 2);
+    spare.into_iter().fold(max_connections(half, 0), |most, it| most.min(max_connections(it, 0)))
 }
 
 /// How many consoles fit beside a history of this footprint.
@@ -119,6 +138,18 @@ mod tests {
         let footprints = [0, 48 << 20, (48 << 20) + 150_000_000, 1 << 30];
         let most = footprints.map(|it| max_connections(SpareMemory(300_000_000), it));
         assert_eq!(most, [11_000, 11_000, 6000, 1000]);
+    }
+
+    #[test]
+    fn connections_follow_the_machines_memory_or_any_lower_limit() {
+        let limits = [(6, None), (60, None), (60, Some(3)), (6, Some(30))];
+        let most = limits.map(|(machine, spare): (u64, Option<u64>)| {
+            connections_within(
+                machine * 10_u64.pow(9),
+                spare.map(|it| SpareMemory(it * 10_u64.pow(9))),
+            )
+        });
+        assert_eq!(most, [101_000, 1_001_000, 101_000, 101_000]);
     }
 
     #[test]

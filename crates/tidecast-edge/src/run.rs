@@ -25,10 +25,10 @@ use crate::key_log::KeyLog;
 use crate::sender::{self, ChannelSocket};
 use crate::shard::{self, InFleet, Surroundings};
 use crate::vmclock::{self, Generation};
-use crate::{BlockCache, Fingerprints, Stats, admin, data_dir, metrics, traffic};
+use crate::{BlockCache, Fingerprints, Stats, admin, data_dir, metrics, pass_keys, traffic};
 
-/// Connections where the config sets no limit. They take about 6 GB.
-const MAX_CONNECTIONS: u32 = 130_000;
+/// Holders of passes that it counts, for each connection that its memory has room for. One takes under 2 kB.
+const HOLDERS_A_CONNECTION: u64 = 2;
 /// A connection ID's first byte names its shard.
 const MAX_SHARDS: usize = 64;
 /// A core sends over 5 Gbit/s of channels, so more threads than this only wake more often.
@@ -133,14 +133,19 @@ async fn serve(
     let stats = Arc::new(Stats::default());
     traffic::load(&config.data_dir, config.id, &stats);
     tokio::spawn(traffic::keep_saved(config.data_dir.as_path().into(), stats.clone()));
-    let most = memory.map_or(u64::MAX, |it| crate::memory::max_connections(it.spare, 0));
-    let most = most.min(MAX_CONNECTIONS.into());
-    let connections = config.max_connections.map_or(most, u64::from);
-    if config.max_connections.is_none() && most < MAX_CONNECTIONS.into() {
-        tracing::info!(consoles = most, "the limit on its memory leaves room for only so many");
-    }
+    let connections = config.max_connections.map_or_else(
+        || {
+            let most = crate::memory::default_connections(memory);
+            tracing::info!(consoles = most, "its memory leaves room for so many");
+            most
+        },
+        u64::from,
+    );
     let limits = Limits { connections, members: config.max_members.map_or(connections, u64::from) };
     let shared = SharedState::new(stats.clone(), limits, config.provider);
+    shared.set_room_for_holders(HOLDERS_A_CONNECTION * crate::memory::default_connections(memory));
+    shared.pass_keys.start(config.id, rand::random(), pass_keys::load(&config.data_dir));
+    tokio::spawn(pass_keys::keep_saved(config.data_dir.clone(), shared.clone()));
     config.port_rate.inspect(|rate| shared.set_port_rate(rate.0));
     let (drain, draining) = watch::channel(false);
     let (fingerprints, stop) = Default::default();
@@ -151,7 +156,7 @@ async fn serve(
         tokio::spawn(crate::memory::keep_shared(context.clone(), memory.spare, is_set));
     }
 
-    let (_tunnels, mut threads) = start_shards(config, sockets, &context)?;
+    let (_tunnels, mut threads) = start_shards(config, sockets, &context, connections)?;
     threads.extend(start_senders(config, sockets, &context, inbox.datagrams)?);
     if let Some(address) = config.metrics_listen {
         let listener = TcpListener::bind(address)
@@ -221,6 +226,7 @@ fn start_shards(
     config: &EdgeConfig,
     sockets: &dyn Sockets,
     context: &Context,
+    consoles: u64,
 ) -> Result<(Option<HttpsServer>, Vec<Thread>), Error> {
     let (address, count) = (config.console_address, shards(config));
     let tls = context.fleet.credentials().console_tls();
@@ -233,7 +239,6 @@ fn start_shards(
         Network::Fabric(_) => (None, sockets),
         Network::Kernel { .. } => {
             let addresses = [address].into_iter().chain(config.ipv6_address);
-            let consoles = u64::from(config.max_connections.unwrap_or(MAX_CONNECTIONS));
             let limits = HttpsLimits {
                 threads: count.div_ceil(4),
                 niceness: InFleet::NICENESS,

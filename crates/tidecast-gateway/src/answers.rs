@@ -91,6 +91,11 @@ impl Answers {
         }
     }
 
+    /// The object that the fleet last allowed an access, however long ago, unless it has refused that since.
+    pub fn last_layout(&self, access: &Access) -> Option<Layout> {
+        self.by_access.get(access)?.outcome.as_ref().ok().copied()
+    }
+
     /// Takes in the outcome of a question that was put at `asked`.
     pub fn answer(
         &mut self,

@@ -10,7 +10,7 @@ use std::sync::{Arc, Mutex};
 use std::thread;
 use std::time::Duration;
 
-use tidecast_console::{Download, Error, Event, Layout, Line, Refusal, Wait};
+use tidecast_console::{Download, Error, Event, Layout, Line, Refusal, Tokens, Wait};
 use tidecast_net::now;
 use tidecast_receiver::WORTH_TELLING;
 use tidecast_wire::time::Time;
@@ -314,12 +314,20 @@ impl Names {
         if let Err(failed) = thread::Builder::new().name("question".into()).spawn(run) {
             return Some(Err(Problem::Local(failed.to_string())));
         }
+        let mut trial = None;
         loop {
             if let Ok(outcome) = timeout(TICK, &mut outcome).await {
                 return outcome.ok()?;
             }
             let (may_go_on, hindrance) =
                 self.question(access, |it| (it.may_go_on(now()), it.hindrance.clone()))?;
+            if trial.is_none() && hindrance.is_some() {
+                trial = lock(&self.fleet.tokens).put_on_trial(access);
+            }
+            if let Some(layout) = trial.as_ref().and_then(|trial| self.verdict_of(access, trial)) {
+                control.cancel();
+                return Some(Ok(layout));
+            }
             match hindrance {
                 _ if !may_go_on || self.must_make_way(access) => control.cancel(),
                 Some((problem, since)) if problem.is_silence() => {
@@ -332,6 +340,12 @@ impl Names {
                 _ => {}
             }
         }
+    }
+
+    /// The object, once an edge has accepted an access's token by the key pass of an `earlier` one's download.
+    fn verdict_of(&self, access: &Access, (trial, earlier): &(Tokens, Access)) -> Option<Layout> {
+        let layout = lock(&self.answers).last_layout(earlier)?;
+        lock(&self.fleet.tokens).of(now(), access).tokens.adopt_verdict(trial).then_some(layout)
     }
 
     fn run(

@@ -112,6 +112,21 @@ impl TitleTokens {
         of_title.filter_map(|(access, held)| Some((access.holder, held.bearer.as_ref()?)))
     }
 
+    /// Has the download of an access that a client's new token would renew show it by its key pass. Returns
+    /// what takes the verdict, and that access.
+    pub fn put_on_trial(&self, access: &Access) -> Option<(Tokens, Access)> {
+        let held = self.by_access.get(access)?;
+        let (token, bearer) = held.unjudged.as_ref().zip(held.bearer.as_ref())?;
+        let earlier = self.clients_of(&access.name).filter(|(_, other)| bearer.renews(other));
+        let earlier = earlier.map(|(holder, _)| Access { holder, ..access.clone() });
+        // The oldest is the one whose download may be running.
+        let earlier =
+            earlier.filter(|it| self.by_access[it].was_accepted).min_by_key(|it| it.holder)?;
+        let trial = Tokens::new(token);
+        self.by_access[&earlier].tokens.put_on_trial(&trial);
+        Some((trial, earlier))
+    }
+
     /// An edge has accepted an access's token. A client's then renews its holder's others for
     /// the title, which are returned.
     pub fn accept(&mut self, now: Time, access: &Access) -> Vec<Access> {

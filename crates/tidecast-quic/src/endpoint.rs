@@ -3,7 +3,6 @@
 use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
 use quinn_proto::{
@@ -19,18 +18,12 @@ use crate::congestion::SideChannel;
 use crate::connection_id::{CONSOLE_ID_LEN, SERVER_ID_LEN, ShardIds};
 use crate::intake::{Delivery, Intake};
 use crate::packet_number::Head;
-use crate::{Connection, Transmit, config};
+use crate::{Availability, Connection, Probe, Transmit, config};
 
 /// quinn takes ownership of each datagram, so they are cut from blocks of this size.
 const ARENA_BYTES: usize = 16 << 10;
-/// Asks whether an edge is there. It is shaped like a long header of a reserved version (RFC 9000,
-/// section 15), and the answer is no longer, so it can't amplify an attack. It is the same in
-/// every version, so that a console gets far enough to learn that its edge speaks another.
-pub const PROBE: &[u8] = b"\xc0\x1a\x1a\x1a\x1a\0\0tidecast/1?";
-/// An answer differs from it only in its last byte.
-const PROBE_STEM: &[u8] = PROBE.split_at(PROBE.len() - 1).0;
 /// Answers to strangers that may wait to be sent.
-const MAX_ANSWERS: usize = 1024;
+const MAX_ANSWERS: usize = 4096;
 
 /// A console's endpoint, or one shard of an edge's.
 pub struct Endpoint {
@@ -57,54 +50,11 @@ pub enum Arrival {
     /// A console that wants to connect.
     Incoming(Box<Incoming>),
     /// A console that asks whether the edge is there. Pass it to [`Endpoint::answer_probe`].
-    Probe,
+    Probe(Probe),
     /// An edge's answer to a probe.
     ProbeAnswer(Availability),
     /// Nothing that any connection needs.
     Dropped,
-}
-
-/// What an edge says of itself in answer to a probe.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Availability {
-    /// It takes new consoles.
-    Open,
-    /// It takes them, but has stopped hearing most of those that it has.
-    Congested,
-    /// It would refuse this console, for want of room on itself or on the console's links. The
-    /// console should wait this long to ask again, which is sent in whole seconds up to 127.
-    Full(Duration),
-}
-
-impl Availability {
-    /// The longest wait that an edge names, and that a console believes.
-    pub const LONGEST_WAIT: Duration = Duration::from_secs(30);
-    const FULL: u8 = 0x80;
-
-    fn to_byte(self) -> u8 {
-        match self {
-            Self::Open => b'!',
-            Self::Congested => b'~',
-            Self::Full(wait) => Self::FULL | wait.as_secs().min(127) as u8,
-        }
-    }
-
-    /// The datagram that says this in answer to a probe.
-    pub fn to_answer(self) -> Vec<u8> {
-        [PROBE_STEM, &[self.to_byte()]].concat()
-    }
-
-    /// What a datagram says, if it is the answer to a probe.
-    pub fn from_answer(datagram: &[u8]) -> Option<Self> {
-        match *datagram.strip_prefix(PROBE_STEM)? {
-            [b'!'] => Some(Self::Open),
-            [b'~'] => Some(Self::Congested),
-            [byte] if byte >= Self::FULL => {
-                Some(Self::Full(Duration::from_secs((byte - Self::FULL).into())))
-            }
-            _ => None,
-        }
-    }
 }
 
 impl Endpoint {
@@ -157,8 +107,8 @@ impl Endpoint {
     }
 
     /// Asks an edge whether it is there, without the cost of a handshake.
-    pub fn probe(&mut self, edge: SocketAddr) {
-        self.send_bare(edge, PROBE.to_vec());
+    pub fn probe(&mut self, edge: SocketAddr, probe: Probe) {
+        self.send_bare(edge, probe.to_datagram());
     }
 
     /// Sends a datagram that belongs to no connection. The caller limits how many.
@@ -177,8 +127,8 @@ impl Endpoint {
     /// acknowledgements then tell the peer how long it waited, which keeps that out of round trips.
     pub fn handle(&mut self, arrived: Time, from: SocketAddr, datagram: &[u8]) -> Arrival {
         let at_edge = self.client.is_none();
-        if at_edge && datagram == PROBE {
-            return Arrival::Probe;
+        if at_edge && let Some(probe) = Probe::from_datagram(datagram) {
+            return Arrival::Probe(probe);
         }
         if !at_edge && let Some(said) = Availability::from_answer(datagram) {
             return Arrival::ProbeAnswer(said);

@@ -18,6 +18,7 @@ mod intake;
 mod last_flight;
 mod pacing;
 mod packet_number;
+mod probe;
 mod resequencer;
 mod server_tls;
 mod stream;
@@ -27,9 +28,10 @@ use std::net::SocketAddr;
 pub use acks::DATA_BYTES;
 pub use connection::Connection;
 pub use connection_id::{is_from_newcomer, shard_of};
-pub use endpoint::{Arrival, Availability, Endpoint, PROBE};
+pub use endpoint::{Arrival, Endpoint};
 pub use event::ConnectionEvent;
 pub use intake::Delivery;
+pub use probe::{Availability, PROBE, Probe, is_probe_or_answer};
 pub use quinn_proto::{ConnectionHandle, Incoming};
 
 /// Datagrams to send, which fill the buffer that the caller passed.

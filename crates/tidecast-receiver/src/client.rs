@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
-use tidecast_quic::{Endpoint, PROBE, Transmit};
+use tidecast_quic::{Endpoint, Probe, Transmit};
 use tidecast_wire::block_set::BlockSet;
 use tidecast_wire::code::{Decoded, Generation, ReceivedRow};
 use tidecast_wire::ids::{BlockIndex, Name};
@@ -236,8 +236,8 @@ impl Client {
             }
         }
         if let Some(edge) = tunnels.tidy(now, connections, streams) {
-            PROBE.clone_into(buffer);
-            return Some(Transmit { to: edge, segment_size: PROBE.len() });
+            *buffer = Probe::OF_PATH.to_datagram();
+            return Some(Transmit { to: edge, segment_size: buffer.len() });
         }
         relay.poll_transmit(now, download, buffer)
     }

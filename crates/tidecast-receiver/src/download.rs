@@ -9,11 +9,13 @@ mod dispatch;
 mod key_pass;
 mod last_report;
 mod offers;
+mod refusals;
 mod relays;
 mod routes;
 mod silence;
 #[cfg(feature = "summaries")]
 mod summary;
+mod suspension;
 mod tokens;
 mod waiting;
 mod wishes;
@@ -22,12 +24,13 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use self::dispatch::{LONGEST_RETRY, OUT_OF_TURN, dispatch};
+pub(crate) use self::key_pass::{Answer, Heard, Lacks};
 pub use self::last_report::LAST_REPORT_PATIENCE;
 use self::last_report::LastReport;
 use crate::blocks::Holdings;
 use crate::edge_fault::{EdgeFault, check_channel_status};
 use crate::event::{Event, Progress, TimeSpent, Wait};
-use crate::outbox::{Command, Failure, Outbox, Output};
+use crate::outbox::{Command, Outbox, Output};
 use crate::policy::{DiskSpeed, LineUse, Wanted};
 use crate::release::ReleaseWait;
 use crate::reporter::Reporter;
@@ -113,6 +116,8 @@ pub struct DownloadState {
     /// before and after add up. While it waits for a release, this is the time that its edge named.
     counted_from: Time,
     reporter: Reporter,
+    /// Reports to whichever edge it shows its pass to.
+    pass_reporter: Reporter,
     stall: StallTimer,
     /// When its edge last said that it is congested, which is no reason to try another.
     congested_at: Time,
@@ -131,6 +136,7 @@ impl DownloadState {
         outbox.reveal_channel_keys = settings.reveal_channel_keys;
         Self {
             reporter: Reporter::new(now, settings.seed),
+            pass_reporter: Reporter::new(now, settings.seed),
             token: Token::new(&settings.token),
             settings,
             cap_bps: None,
@@ -350,6 +356,11 @@ impl DownloadState {
         let outbox = &mut self.outbox;
         match (message, self.transfer.as_mut().filter(|_| offered)) {
             (Message::Own(Notice::HomeEdge(edge)), _) => self.home_edge = Some(edge),
+            (Message::Own(Notice::KeyPass(pass)), _) => {
+                outbox.commands.push_back(Command::KeepPass(pass))
+            }
+            (Message::Own(Notice::Suspended), _) => self.suspend(now),
+            (Message::Own(Notice::Resumed(fleet_now)), _) => self.resume_session(now, fleet_now),
             (Message::Own(Notice::KeySlot(lead)), _) => self.reporter.key_slot = lead,
             (Message::Own(Notice::TokenAccepted { mark, left, platform }), _) => {
                 self.token.tokens.note_platform(mark, platform);
@@ -429,6 +440,11 @@ impl DownloadState {
         self.transfer.as_ref().and_then(|it| it.fetches.last_piece())
     }
 
+    /// Whether blocks have come lately.
+    pub(crate) fn has_data(&self, now: Time) -> bool {
+        self.transfer.is_some() && self.waited(now) < WORTH_TELLING
+    }
+
     /// Whether it can do without its edge for now: blocks are coming, and its keys will last.
     pub(crate) fn is_served_by_channels(&self, now: Time) -> bool {
         let keys_end = self.transfer.as_ref().and_then(|t| t.membership.keys_end());
@@ -459,6 +475,11 @@ impl DownloadState {
         self.outbox.connected
     }
 
+    /// Whether a new edge has yet to answer for the channel that the console is on.
+    pub(crate) fn is_moving(&self) -> bool {
+        self.transfer.as_ref().is_some_and(|transfer| transfer.membership.is_moving())
+    }
+
     pub(crate) fn is_path_full(&self) -> bool {
         self.transfer.as_ref().is_some_and(|transfer| transfer.breaker.is_path_full())
     }
@@ -487,24 +508,30 @@ impl DownloadState {
         last_progress.max(self.stall.waiting_since).max(self.counted_from)
     }
 
-    /// An edge has said, without a handshake, that it has no room, and to ask again after `rest`.
+    /// An edge has said, without a handshake, that it would refuse the console, and to ask again after `rest`.
     /// With no rest, the console is asking another at once.
-    pub(crate) fn turned_away(&mut self, now: Time, rest: Option<Duration>) {
-        // What room there is belongs to consoles that still need blocks.
-        self.last_report.take_if(|_| rest.is_some());
+    pub(crate) fn turned_away(&mut self, now: Time, reason: Refusal, rest: Option<Duration>) {
+        let is_full = reason == Refusal::Overloaded;
         let last_block = self.transfer.as_ref().map_or(self.started, |t| t.last_progress);
         // The slow probes that follow a rest take most of the time that a silence may last.
-        let is_news = rest.is_some() || now - last_block >= 2 * WORTH_TELLING;
-        let (reason, rest) = (Some(Refusal::Overloaded), rest.unwrap_or_default());
+        let is_news = match is_full {
+            true => rest.is_some() || now - last_block >= 2 * WORTH_TELLING,
+            false => !self.has_data(now),
+        };
+        let (reason, rest) = (Some(reason), rest.unwrap_or_default());
         if is_news && now + rest >= self.stall.waiting_since && !self.is_told_to_wait(now) {
             self.outbox.event(Event::Refused { reason, retry_after: Some(rest) });
             self.stall.wait(now, rest);
         }
     }
 
+    /// Gives up getting a complete download counted.
+    pub(crate) fn stop_reporting(&mut self) {
+        self.last_report = None;
+    }
+
     /// An edge had no time for a handshake.
     pub(crate) fn handshake_refused(&mut self, now: Time) {
-        self.last_report = None;
         if !self.is_told_to_wait(now) {
             self.outbox.event(Event::Refused { reason: None, retry_after: None });
             self.stall.wait(now, Duration::ZERO);
@@ -537,7 +564,7 @@ impl DownloadState {
             cap_bps: self.cap_bps,
             paused: self.paused || self.cap_bps == Some(0),
             router: self.router,
-            fetches: has_relay || self.outbox.connected,
+            fetches: has_relay || self.outbox.may_ask(),
         };
         let waited = self.waited(now);
         let (transfer, outbox) = (self.transfer.as_mut()?, &mut self.outbox);
@@ -546,7 +573,7 @@ impl DownloadState {
             transfer.membership.read_delay.note_batch(now - began);
         }
         let due = transfer.run(now, (self.awake_since, waited), allowed, &mut self.wanted, outbox);
-        if outbox.connected {
+        if outbox.may_ask() {
             self.reporter.run(now, transfer, outbox);
             if outbox.flush_at.is_some_and(|at| now >= at) {
                 outbox.flush();
@@ -557,44 +584,5 @@ impl DownloadState {
                 .chain(outbox.flush_at.filter(|at| *at > now))
                 .fold(now + LONGEST_SLEEP, Time::min),
         )
-    }
-
-    fn refused(&mut self, now: Time, reason: Refusal, retry_after: Duration) {
-        // The answer to a complaint can come after the answer to the hello that the complaint overtook.
-        if reason == Refusal::Busy && self.is_told_to_wait(now) {
-            return;
-        }
-        let renewal = self.token.refused(now, reason, self.transfer.is_some());
-        let named = renewal.or((!reason.is_final()).then_some(retry_after));
-        // An edge sends some refusals unasked, and they are no news to a console that is getting blocks.
-        let unasked = matches!(reason, Refusal::Unheard | Refusal::Congested);
-        if !unasked || self.is_breaker_open() || now - self.last_news() >= WORTH_TELLING {
-            self.outbox.event(Event::Refused { reason: Some(reason), retry_after: named });
-            self.stall.refused(now, named.unwrap_or(retry_after));
-        }
-        match reason {
-            Refusal::Congested => {
-                (self.congested_at, self.stall.untold_hold) = (now, Some(now + retry_after));
-                if let Some(transfer) = &mut self.transfer {
-                    transfer.breaker.blame_link();
-                    transfer.links.held_until = now + retry_after;
-                }
-                self.outbox.commands.push_back(Command::HoldOff(retry_after));
-            }
-            Refusal::Unheard => self.outbox.commands.push_back(Command::Answer),
-            _ if reason.keeps_connection() => {}
-            _ if renewal.is_some() => self.hang_up(Duration::ZERO),
-            _ if reason.is_final() => self.fail(Failure::Refused(reason)),
-            Refusal::Overloaded => {
-                self.hang_up(retry_after);
-                self.outbox.commands.push_back(Command::Queue);
-            }
-            _ => self.hang_up(retry_after),
-        }
-    }
-
-    pub(crate) fn hang_up(&mut self, retry_after: Duration) {
-        self.disconnected();
-        self.outbox.commands.push_back(Command::HangUp(retry_after));
     }
 }

@@ -64,7 +64,7 @@ pub enum Command {
     Send(ToEdge<'static>),
     /// The fleet has these edges.
     LearnEdges(Vec<SocketAddr>),
-    /// Show this to other edges if the next key is overdue.
+    /// Show this to any edge for what its own does not give.
     KeepPass(KeyPass),
     /// The edge has made an offer, and so has a place for the console.
     Admitted,
@@ -76,6 +76,8 @@ pub enum Command {
     HoldOff(Duration),
     /// The edge is full, so the next should be asked whether it has room before a handshake.
     Queue,
+    /// The edge is out of service, so the next should be asked whether it is too.
+    AskFirst,
     /// Close the connection, and make another after this long.
     HangUp(Duration),
 }
@@ -88,6 +90,8 @@ pub(crate) struct Outbox {
     waiting: Vec<ToEdge<'static>>,
     pub flush_at: Option<Time>,
     pub connected: bool,
+    /// Whether its edge has no majority, and is keeping the connection.
+    pub is_suspended: bool,
     /// What its last report said. An edge may have counted that, though no acknowledgement came.
     pub reported: Reported,
     /// The last edge that it connected to.
@@ -131,6 +135,11 @@ impl Outbox {
         }
     }
 
+    /// Whether it has an edge that would answer a request.
+    pub fn may_ask(&self) -> bool {
+        self.connected && !self.is_suspended
+    }
+
     /// Sends a request now, after all that was waiting.
     pub fn send(&mut self, request: Request) {
         if let Request::Report(Measurements { channel_packets, unicast_bytes, .. }) = request
@@ -158,7 +167,7 @@ impl Outbox {
 
     /// Drops the messages that were meant for a connection that has ended.
     pub fn disconnect(&mut self) {
-        self.connected = false;
+        (self.connected, self.is_suspended) = (false, false);
         self.waiting.clear();
         self.commands.retain(|command| !matches!(command, Command::Send(_)));
     }

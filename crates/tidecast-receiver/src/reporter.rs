@@ -118,19 +118,23 @@ impl Reporter {
         {
             self.next_report = now;
         }
-        // A layer is sent only once some member has said that it may join it.
-        let needs_more = self.told.is_some_and(|told| transfer.layers_in_reach > told.layers);
         let was_jammed = self.told.is_some_and(|told| told.jammed);
         if now >= self.next_report
-            || needs_more
             || was_jammed != transfer.breaker.is_open()
-            || self.link_news.is_due(now, transfer, self.told.unwrap_or_default())
+            || self.has_news(now, transfer)
         {
             self.report(now, transfer, outbox);
         }
     }
 
-    fn report(&mut self, now: Time, transfer: &Transfer, outbox: &mut Outbox) {
+    /// Whether something can't wait for the next report. If so, a report must follow.
+    pub fn has_news(&mut self, now: Time, transfer: &Transfer) -> bool {
+        // A layer is sent only once some member has said that it may join it.
+        let needs_more = self.told.is_some_and(|told| transfer.layers_in_reach > told.layers);
+        needs_more || self.link_news.is_due(now, transfer, self.told.unwrap_or_default())
+    }
+
+    pub fn report(&mut self, now: Time, transfer: &Transfer, outbox: &mut Outbox) {
         let channel = transfer.membership.granted();
         let latest = channel.and_then(|channel| channel.last_sequence());
         if let Some(sequence) = latest.filter(|it| self.confirmed.replace(*it) != Some(*it)) {

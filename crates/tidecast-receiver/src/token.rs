@@ -8,8 +8,10 @@
 mod held;
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
+use tidecast_wire::ids::Name;
 use tidecast_wire::message::{Message, Request};
 use tidecast_wire::refusal::Refusal;
 use tidecast_wire::time::Time;
@@ -97,6 +99,64 @@ impl Token {
         }
         let has_come = self.is_awaited() && self.best().is_some();
         self.awaited.take_if(|_| has_come).is_some()
+    }
+
+    /// The mark of the token that its connection goes by.
+    pub fn in_use(&self) -> u64 {
+        self.in_use
+    }
+
+    /// The token to show by its pass, with its mark. That is any which is on trial. If it has no edge to show
+    /// a renewal to, it is also any that is newer than its pass's `own`.
+    pub fn for_pass(
+        &self,
+        now: Time,
+        own: Option<u64>,
+        passed_over: Option<u64>,
+    ) -> Option<(u64, Arc<str>)> {
+        let is_due = |it: &Held| {
+            let has_a_chance =
+                it.refusal().is_none() || now >= self.next_retry && it.may_become_good();
+            Some(it.mark) == own || has_a_chance && Some(it.mark) != passed_over
+        };
+        let renewal = own.and_then(|own| self.tokens.newest(is_due).filter(|it| it.mark != own));
+        let held = renewal.or_else(|| self.tokens.on_trial(passed_over))?;
+        Some((held.mark, held.text))
+    }
+
+    /// An edge has accepted a token that came by its pass. Any connection still goes by the one in use.
+    pub fn accepted_by_pass(
+        &mut self,
+        now: Time,
+        (mark, left): (u64, Duration),
+        platform: Option<Name>,
+    ) {
+        let verdict = Verdict::Accepted { expires: now + left.min(LONGEST_LIFE) };
+        for tokens in self.tokens.trials().iter().chain([&self.tokens]) {
+            tokens.note_platform(mark, platform.clone());
+            tokens.judge(mark, verdict);
+        }
+    }
+
+    /// The same for one that it has refused. Returns whether that is one of the download's own.
+    pub fn refused_by_pass(
+        &mut self,
+        now: Time,
+        (mark, reason): (u64, Refusal),
+        outbox: &mut Outbox,
+    ) -> bool {
+        self.tokens.trials().iter().for_each(|it| it.judge(mark, Verdict::Refused(reason)));
+        let is_own = self.tokens.newest(|held| held.mark == mark).is_some();
+        if is_own {
+            self.renewal_refused(mark, reason, outbox);
+            self.put_off_retry(now);
+        }
+        is_own
+    }
+
+    /// Has it show again any renewal that has had no answer.
+    pub fn forget_pending(&mut self) {
+        self.pending = None;
     }
 
     /// Whether it has a renewal whose expiry it can only learn by showing it to an edge.

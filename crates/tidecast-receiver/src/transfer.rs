@@ -195,6 +195,8 @@ impl Transfer {
             self.steer(now, awake_since, allowed, wanted, outbox);
             if allowed.fetches {
                 self.fetch(now, (&blocks, waited), allowed, wanted, outbox);
+            } else if self.is_by_unicast || !blocks.is_empty() {
+                self.fetches.sources.ask(now, outbox);
             }
             self.fetches.set_cap(allowed.cap_bps.map(|_| self.unicast_cap(allowed)), outbox);
             self.account_for(now, outbox);

@@ -24,7 +24,7 @@ use crate::stock::Stock;
 /// How long an edge may leave a report unanswered. A relay learns each key 4 s before it is needed.
 const PATIENCE: Duration = Duration::from_millis(1200);
 /// The longest pause after an edge has failed it, and after every edge has.
-const PAUSE: (Duration, Duration) = (Duration::from_millis(200), Duration::from_secs(3));
+const PAUSE: (Duration, Duration) = (Duration::from_millis(200), Duration::from_secs(1));
 /// How often it looks for news to report, and for an answer that is late.
 const WATCH: Duration = Duration::from_millis(125);
 

@@ -19,6 +19,7 @@ pub mod stats;
 pub use base::blocks::{Blocks, Completion, Read};
 pub use base::faults;
 pub use base::moment::Moment;
+pub use base::pass_keys::PassKeys;
 pub use base::places::CONNECTIONS_PER_IDENTITY;
 pub use base::tuning::NEWCOMER_COST;
 pub use channels::channel_map::CHANNEL_PORT;
@@ -27,7 +28,7 @@ pub use channels::shared::{Limits, SharedState};
 pub use channels::{ChannelOutput, ChannelSender, Transmitter, Unsent};
 pub use server::{Activity, Host, Server, ServerConfig};
 pub use sessions::{
-    Connections, CurrentLease, Holders, Permit, Service, SessionId, SessionTable, Strain,
-    TicketTable,
+    Connections, CurrentLease, Holders, PassAnswer, Permit, Service, SessionId, SessionTable,
+    Strain, TicketTable,
 };
 pub use tidecast_quic::{Transmit, shard_of};

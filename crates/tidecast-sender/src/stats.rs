@@ -98,6 +98,8 @@ stats! {
     Gauge waiting,
     /// Connected consoles that hold a channel's key.
     Gauge members,
+    /// Consoles that it is serving by their key passes, with no connection.
+    Gauge pass_holders,
     /// Channels that this edge is sending.
     Gauge channels_sending,
     /// Milliseconds from the commit of a key to its latest confirmation by a member.

@@ -8,7 +8,7 @@ use std::time::Duration;
 use rand::Rng;
 use rand::rngs::SmallRng;
 use tidecast_fabric::{DriveCounters, LineCounters, edge_address};
-use tidecast_quic::PROBE;
+use tidecast_quic::is_probe_or_answer;
 use tidecast_receiver::{Client, Config, Event, Failure, Output, Turn};
 use tidecast_trust::FLEET_SERVER_NAME;
 use tidecast_wire::code::Decoded;
@@ -105,7 +105,7 @@ impl Restraints {
             Firewall::All => false,
             Firewall::Channels => way != Way::Channel,
             Firewall::Outgoing => way != Way::Up,
-            Firewall::Quic => datagram.len() == PROBE.len(),
+            Firewall::Quic => is_probe_or_answer(datagram),
             Firewall::Handshakes => {
                 way != Way::Up || Cause::of_unicast(datagram) != Cause::Handshake
             }

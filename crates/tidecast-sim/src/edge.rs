@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
+use rand::Rng;
 use rand::rngs::SmallRng;
 use tidecast_fabric::edge_address;
 use tidecast_sender::stats::Stats;
@@ -38,6 +39,8 @@ pub(crate) struct Edge {
     pub process: Option<Process>,
     /// The figures of each process that it has run.
     pub stats: Vec<Arc<Stats>>,
+    /// Its last process's, which stands for the keys on its disk.
+    shared: Option<Arc<SharedState>>,
     rng: SmallRng,
 }
 
@@ -73,7 +76,7 @@ impl Edge {
     pub fn new(scenario: &Scenario, index: usize) -> Self {
         let rng = scenario.generator(&format!("edge {index}"));
         let (ailments, process, stats) = Default::default();
-        Self { index, ailments, disk: Disk::Kept, process, stats, rng }
+        Self { index, ailments, disk: Disk::Kept, process, stats, shared: None, rng }
     }
 
     pub fn is_running(&self) -> bool {
@@ -179,6 +182,10 @@ impl Edge {
             shared.set_crowd(0);
         }
         let disk = std::mem::replace(&mut self.disk, Disk::Kept);
+        let stored = self.shared.replace(shared.clone()).filter(|_| disk != Disk::Empty);
+        let stored = stored.map(|last| last.pass_keys.all().to_vec()).unwrap_or_default();
+        let seed = scenario.generator(&format!("passes {index} {}", self.stats.len())).random();
+        shared.pass_keys.start(EdgeId(index as u16), seed, stored);
         let addresses = [Some(edge_address(index)), scenario.ipv6_address_of(index)];
         let sources = Vec::from_iter(addresses.iter().flatten().map(SocketAddr::ip));
         let (channel_sender, transmitter) =

@@ -12,7 +12,6 @@ use crate::world::START;
 const LARGE: usize = 600;
 /// The bit that marks the packets of a QUIC handshake.
 const LONG_HEADER: u8 = 0x80;
-const EDGE_PROBE_BYTES: usize = 18;
 
 /// Why a packet was sent, as far as its outside shows.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -77,7 +76,7 @@ pub(crate) struct Traffic(pub Vec<Second>);
 impl Cause {
     pub(crate) fn of_unicast(packet: &[u8]) -> Self {
         match packet.len() {
-            EDGE_PROBE_BYTES => Self::EdgeProbe,
+            _ if tidecast_quic::is_probe_or_answer(packet) => Self::EdgeProbe,
             _ if key_pass::is_request(packet) || key_pass::is_answer(packet) => Self::KeyPass,
             _ if packet[0] & LONG_HEADER != 0 => Self::Handshake,
             LARGE.. => Self::Data,

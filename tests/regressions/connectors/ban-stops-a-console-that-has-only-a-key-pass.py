@@ -19,8 +19,8 @@ from harness.consoles import Get
 from harness.logins import Bans
 from harness.provider import Provider
 
-ASK, ANSWER = (bytes.fromhex("c01a1a1a1a0000") + it for it in (b"k?", b"k!"))
-# Answers are sealed, but one with a key also has the next pass, whose secret and two tags take this much alone.
+ASK, ANSWER = (bytes.fromhex("c01a1a1a1a0000") + it for it in (b"p?", b"p!"))
+# Answers are sealed, but one with a key has this much in the key, its anchor and the tag alone.
 LEAST_WITH_KEY = len(ANSWER) + 64
 lab = Provider(slowest="2Mbit", fastest="4Mbit").found(3)
 bans = Bans(lab, 30 << 20)

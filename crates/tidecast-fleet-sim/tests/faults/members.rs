@@ -45,12 +45,16 @@ fn every_epoch_that_a_removed_edge_has_seen_is_marked_as_exposed_and_later_ones_
         assert_eq!(fleet.node(2).catalogue().exposed_epoch, 0);
         let last_at =
             |it: &Cluster, at| it.node(at).catalogue().epochs.last().map(|it| it.sequence);
-        let mut seen = last_at(&fleet, removed);
+        let (mut seen, before) = (last_at(&fleet, removed), fleet.node(2).catalogue().expulsions);
         fleet.edit(2, Edit::RemoveEdge(EdgeId(removed as u16))).unwrap();
         fleet.run_until(s(30.0), |it| {
             seen = seen.max(last_at(it, removed));
+            // A key that seals passes is shared under any later epoch, as soon as the removal shows.
+            let shown = it.node(2).catalogue();
+            assert!(shown.expulsions == before || Some(shown.exposed_epoch) >= seen);
             false
         });
+        assert_ne!(fleet.node(2).catalogue().expulsions.removed, before.removed);
         let exposed = fleet.node(2).catalogue().exposed_epoch;
         assert!((seen.unwrap()..last_at(&fleet, 2).unwrap()).contains(&exposed), "{exposed}");
     }

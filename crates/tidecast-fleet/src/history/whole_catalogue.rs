@@ -10,9 +10,10 @@ pub fn serialize<S: Serializer>(catalogue: &Catalogue, to: S) -> Result<S::Ok, S
     let Catalogue {
         products,
         revoked_serials,
-        // The history has no epochs.
+        // The history has no epochs, and its roster gives the expulsions.
         epochs: _,
         exposed_epoch: _,
+        expulsions: _,
         // The catalogue's own encoding has these.
         edges: _,
         ipv6_edges: _,

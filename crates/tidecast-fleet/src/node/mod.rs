@@ -50,6 +50,8 @@ pub use self::state::Node;
 use self::state::archive_client::ArchiveClient;
 use self::state::calls::Calls;
 use self::state::cold_start::ColdStart;
+#[cfg(test)]
+pub(crate) use self::state::expelled::Expelled;
 use self::state::saver::Saver;
 use self::state::served::Served;
 pub use self::view::Timing;

@@ -157,10 +157,12 @@ fn only_an_edges_revocation_voids_key_passes() {
         vec![dir.admin_certificate().unwrap().serial],
         vec!["ab".repeat(16).parse().unwrap()],
     ];
+    let mut expelled = crate::node::Expelled::default();
     let voids = serials.map(|serials| {
-        let before = state.expulsions();
+        let (before, digest) = (state.expulsions(), expelled.digest(&state));
         dir.revoke(&serials).unwrap();
         state.restrict(&crate::Edit::RevokeCertificates(dir.revocations().unwrap().to_pem()));
+        assert_eq!(expelled.digest(&state).revoked != digest.revoked, state.expulsions() > before);
         state.expulsions() > before
     });
     assert_eq!(voids, [false, true, false, true]);

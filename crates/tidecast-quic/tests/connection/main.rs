@@ -62,7 +62,7 @@ impl End {
                 Arrival::ForConnection(_, event) => {
                     self.endpoint.deliver(self.connection.as_mut().unwrap(), event)
                 }
-                Arrival::Probe | Arrival::ProbeAnswer(_) | Arrival::Dropped => {}
+                Arrival::Probe(_) | Arrival::ProbeAnswer(_) | Arrival::Dropped => {}
             }
         }
         let (connection, mut heard) = (self.connection.as_mut().unwrap(), Vec::new());

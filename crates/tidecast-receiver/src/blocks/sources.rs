@@ -93,6 +93,8 @@ pub(crate) struct Sources {
     named: Vec<NamedRelay>,
     named_at: Option<Time>,
     next_asking: Time,
+    /// Its last request for tickets, until that has an answer, and when the first with none was.
+    question: Option<(Time, RelayRequest)>,
     rests: BTreeMap<RelayKey, Rest>,
     visit: Option<Visit>,
     /// The visit to a relay that has fallen silent, until that resumes or another accepts the console.
@@ -145,6 +147,7 @@ impl Sources {
             named,
             named_at,
             next_asking: Time::default(),
+            question: None,
             rests,
             visit,
             paused: None,
@@ -214,7 +217,7 @@ impl Sources {
         self.visit.take_if(|visit| !visit.renew(&named, self.layout));
         // The edge stops naming a relay whose pause lasts, but its ticket is good for longer.
         self.paused.iter_mut().for_each(|visit| _ = visit.renew(&named, self.layout));
-        (self.named, self.named_at) = (named, Some(now));
+        (self.named, self.named_at, self.question) = (named, Some(now), None);
     }
 
     pub fn accepted(&mut self, now: Time) {
@@ -257,6 +260,19 @@ impl Sources {
     /// Has it ask its edge for tickets without waiting for their time.
     pub fn ask_again(&mut self) {
         self.next_asking = Time::default();
+    }
+
+    /// Has it ask a new edge for what the last one did not give.
+    pub fn repeat_question(&mut self) {
+        if self.question.is_some() {
+            self.ask_again();
+        }
+    }
+
+    /// The request for tickets that has had no answer, and since when, unless it has stopped asking.
+    pub fn question(&self, now: Time) -> Option<(Time, &RelayRequest)> {
+        let (since, question) = self.question.as_ref()?;
+        (now < self.next_asking + GRACE).then_some((*since, question))
     }
 
     /// Where a relay's pieces are put together.
@@ -386,14 +402,20 @@ impl Sources {
         self.visit.insert(visit).show(relay, self.layout);
     }
 
-    /// Asks the edge for relays if that is due. Returns whether it has no fresh answer yet.
-    fn ask(&mut self, now: Time, outbox: &mut Outbox) -> bool {
+    /// Asks for relays if that is due. With no edge to ask, that is left to its pass. Returns whether it has no
+    /// fresh answer yet.
+    pub fn ask(&mut self, now: Time, outbox: &mut Outbox) -> bool {
         let has_use = self.has_relays || self.visit.is_some();
-        if has_use && outbox.connected && now >= self.next_asking {
+        if has_use && now >= self.next_asking {
+            let since = self.question(now).map_or(now, |(since, _)| since);
             self.next_asking = now + TICKET_RENEWAL;
             let current = self.visit.as_ref().map(|visit| visit.relay.key);
             let (https, by_choice) = (self.has_https, self.preference.is_some());
-            outbox.send(Request::Relay(RelayRequest::Name { current, https, by_choice }));
+            let question = RelayRequest::Name { current, https, by_choice };
+            if outbox.may_ask() {
+                outbox.send(Request::Relay(question.clone()));
+            }
+            self.question = Some((since, question));
         }
         has_use && !self.has_fresh_tickets(now)
     }

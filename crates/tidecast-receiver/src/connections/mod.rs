@@ -1,6 +1,7 @@
 //! Keeps a download connected to some edge.
 
 mod dialer;
+mod handshakes;
 mod lookups;
 mod pass_holder;
 mod paths;
@@ -16,16 +17,17 @@ use tidecast_quic::{
 };
 use tidecast_wire::key_pass;
 use tidecast_wire::message::Notice;
+use tidecast_wire::refusal::Refusal;
 use tidecast_wire::time::Time;
 
 use self::dialer::OVERLOADED_GRACE;
 pub use self::dialer::{Call, Dialer, Need, Pace};
 use self::lookups::Lookups;
-use self::pass_holder::{Answer, PassHolder};
+use self::pass_holder::{OwnEdge, PassHolder};
 pub use self::retries::Retries;
 use crate::download::DownloadState;
 use crate::event::{Event, Wait};
-use crate::outbox::{Command, Failure};
+use crate::outbox::Command;
 use crate::stall::{HOPELESS, LONGEST_SILENCE, PATIENCE, SHORT_PATIENCE, STALL};
 use crate::tuning::{DOUBT, LONG_QUEUE};
 
@@ -61,9 +63,9 @@ pub(crate) struct Connections {
     /// When the edge will have been silent for too long.
     patience_ends: Option<Time>,
     last_turn: Time,
-    /// Any edge that has said since then that it has no room, and how much of the console's rest it
+    /// Any edge that has turned a probe away since then, why, and how much of the console's rest it
     /// named, if the console rests.
-    turned_away: Option<(SocketAddr, Option<Duration>)>,
+    turned_away: Option<(SocketAddr, Refusal, Option<Duration>)>,
     /// How long it goes with only small packets before it takes its path to drop large ones, and
     /// whether that time is up.
     narrow_after: Duration,
@@ -130,8 +132,8 @@ impl Connections {
     pub fn handle_datagram(&mut self, arrived: Time, from: SocketAddr, datagram: &[u8]) -> bool {
         self.retries.new_since = None;
         if key_pass::is_answer(datagram) {
-            if self.pass_holder.hear(from, datagram) == Some(Answer::KeysOrRefusal) {
-                self.dialer.answered_pass(arrived, from);
+            if let Some(edge) = self.pass_holder.hear(arrived, datagram) {
+                self.dialer.answered_pass(arrived, edge);
             }
             return false;
         }
@@ -176,20 +178,20 @@ impl Connections {
             && self.moving.is_none_or(|(_, last)| now - last >= MOVE_INTERVAL)
         {
             self.moving = Some((home, now));
-            self.probe(home);
+            self.probe(now, home);
             self.shake_hands(now, home);
         }
-        if let Some(messages) = self.pass_holder.take_answer() {
-            download.hear_answer_to_pass(now, &messages);
-        }
-        if let Some((edge, rest)) = self.turned_away.take() {
-            download.turned_away(now, rest);
-            if download.may_have_lost_sender(now)
+        self.pass_holder.pass_on(now, download);
+        if let Some((edge, reason, rest)) = self.turned_away.take() {
+            download.turned_away(now, reason, rest);
+            if reason == Refusal::Overloaded && rest.is_some() {
+                self.yield_room(download);
+            }
+            if reason == Refusal::Overloaded
                 && self.dialer.edges().any(|known| known == edge)
-                && let Some((ask, _)) = download.pass_request()
-                && let Some(request) = self.pass_holder.ask_for_sources(ask)
+                && let Some(has) = download.may_have_lost_sender(now)
             {
-                self.endpoint.send_bare(edge, request);
+                self.pass_holder.ask_for_sources(edge, has);
             }
         }
         self.follow_handshakes(now, download);
@@ -216,7 +218,9 @@ impl Connections {
         }
         // While it holds off, its packets wait their turn and the edge is not to blame.
         let is_held = self.retries.is_held(now);
-        download.note_unanswered(self.retries.unanswered_since().filter(|_| !is_held));
+        if !self.pass_holder.stands_in() {
+            download.note_unanswered(self.retries.unanswered_since().filter(|_| !is_held));
+        }
         if let Some(fault) = fault {
             tracing::debug!(fault, "moving to another edge");
             self.close_current(now);
@@ -236,15 +240,21 @@ impl Connections {
                     }
                 }
                 Command::LearnEdges(edges) => self.dialer.learn(&edges),
-                Command::KeepPass(pass) => self.pass_holder.keep(pass),
+                Command::KeepPass(pass) => {
+                    self.pass_holder.keep(now, pass, download.token.in_use())
+                }
                 Command::Admitted => self.dialer.admitted(),
                 Command::Answer => self.retries.earn(now),
-                Command::Ping => self.current.iter_mut().for_each(|it| it.connection.ping()),
+                Command::Ping => {
+                    self.current.iter_mut().for_each(|it| it.connection.ping());
+                    self.pass_holder.ping(now);
+                }
                 Command::HoldOff(time) => self.retries.hold(now, time),
                 Command::Queue => {
                     self.dialer.crowded_out();
                     self.retries.blame_fleet(now);
                 }
+                Command::AskFirst => self.dialer.met_outage(),
                 Command::HangUp(retry_after) => {
                     self.close_current(now);
                     self.dialer.rebuffed(now, Some(retry_after));
@@ -305,8 +315,16 @@ impl Connections {
         let silent = patience_ends.is_some_and(|end| now >= end)
             || self.current.as_ref().is_some_and(|current| current.has_lost_tunnel);
         self.patience_ends = patience_ends.filter(|_| !silent);
-        let need = match &self.current {
+        let is_suspended = download.is_suspended();
+        (self.dialer.is_suspended, self.dialer.has_data) =
+            (is_suspended && !silent, download.has_data(now));
+        let need = match &mut self.current {
             None => (!download.token.is_awaited()).then_some(Need::Connection),
+            Some(current) if is_suspended => {
+                // No large packet is due, so the lack of them says nothing of the path.
+                current.run = (0, now, 0);
+                Some(Need::Replacement)
+            }
             Some(_) => {
                 (!held && (silent || download.wants_another_edge(now))).then_some(Need::Replacement)
             }
@@ -327,7 +345,7 @@ impl Connections {
                 now - *heard < LONGEST_SILENCE && now - run.1 >= narrow_after
             });
         let wait = match need {
-            Some(Need::Replacement) if !silent => Some(Wait::NoBlocks),
+            Some(Need::Replacement) if !silent && !is_suspended => Some(Wait::NoBlocks),
             _ => self.dialer.finding(now),
         };
         download.note_wait(now, wait);
@@ -336,18 +354,20 @@ impl Connections {
             download.is_path_full() || self.current.as_ref().is_some_and(|it| it.is_queued(now));
         self.dialer.silence = now - download.last_news();
         let is_late = !held && unanswered_since.is_some_and(|since| now - since >= SHORT_PATIENCE);
-        if let Some((edge, request)) =
-            self.pass_holder.show(now, download.pass_request(), is_late, &mut self.dialer)
-        {
+        let own_edge = match need {
+            Some(_) => OwnEdge::IsLost,
+            None if is_late => OwnEdge::IsLate,
+            None if held || download.is_moving() || !download.has_place() => OwnEdge::IsBusy,
+            None => OwnEdge::Serves,
+        };
+        download.has_only_pass =
+            need.is_some() && (self.pass_holder.has_host() || self.dialer.is_queueing());
+        let (times, dialer) = ((now, self.line_delay), &mut self.dialer);
+        for (edge, request) in self.pass_holder.show(times, own_edge, download, dialer) {
             self.endpoint.send_bare(edge, request);
         }
-        download.has_only_pass =
-            need.is_some() && (self.pass_holder.is_renewed() || self.dialer.is_queueing());
-        let from = download.hashes_to_ask_for();
-        if let Some((edge, request)) =
-            self.pass_holder.ask_for_hashes((now, self.line_delay), from, &self.dialer)
-        {
-            self.endpoint.send_bare(edge, request);
+        if self.pass_holder.stands_in() {
+            download.note_unanswered(self.pass_holder.unanswered_since());
         }
         while now >= self.uplink_free {
             let pace = match self.retries.has_reserve(now) {
@@ -357,7 +377,7 @@ impl Connections {
             };
             match self.dialer.dial(now, pace) {
                 Some(Call::Handshake(edge)) => self.shake_hands(now, edge),
-                Some(Call::Probe(edge)) => self.endpoint.probe(edge),
+                Some(Call::Probe(edge)) => self.endpoint.probe(edge, self.dialer.probe(now)),
                 None => return,
             }
             if pace == Pace::Hurried {
@@ -420,7 +440,15 @@ impl Connections {
 
     pub fn close(&mut self, now: Time) {
         self.close_current(now);
+        self.pass_holder.leave(now).into_iter().for_each(|it| self.endpoint.send_bare(it.0, it.1));
         self.attempts.drain(..).for_each(|attempt| self.endpoint.close(now, attempt.connection));
+    }
+
+    /// What room there is belongs to consoles that still need blocks. One with a pass is counted without any.
+    fn yield_room(&self, download: &mut DownloadState) {
+        if !self.pass_holder.has_pass() {
+            download.stop_reporting();
+        }
     }
 
     fn edge(&self) -> Option<SocketAddr> {
@@ -434,7 +462,9 @@ impl Connections {
     }
 
     fn on_probe_answer(&mut self, now: Time, edge: SocketAddr, availability: Availability) {
-        self.pass_holder.hear_probe_answer(edge, self.dialer.is_outage());
+        if availability.outage().is_none() {
+            self.pass_holder.hear_probe_answer(now, edge, self.dialer.is_outage());
+        }
         // A full edge ends the handshake before it refuses, and by then the console has left its own.
         if availability != Availability::Open && self.is_moving_to(now, edge) {
             return self.give_up_handshakes(now, edge);
@@ -444,8 +474,16 @@ impl Connections {
             if self.dialer.has_rejected(edge) { Availability::Open } else { availability };
         let rest = self.dialer.answered(now, edge, availability);
         if let Availability::Full(named) = availability {
-            self.turned_away = Some((edge, rest.map(|rest| rest.min(named))));
+            self.turned_away = Some((edge, Refusal::Overloaded, rest.map(|rest| rest.min(named))));
             self.retries.reached(now + rest.unwrap_or_default());
+        }
+        if let Some(reason) = availability.outage() {
+            // Its own edge keeps a suspended console told.
+            if !self.dialer.is_suspended && rest.is_some() {
+                self.turned_away = Some((edge, reason, rest));
+                self.retries.reached(now + rest.unwrap_or_default());
+            }
+            return self.retries.blame_fleet(now);
         }
         let Some(need) = self.dialer.need() else { return };
         if availability == Availability::Open {
@@ -453,7 +491,8 @@ impl Connections {
         } else {
             self.retries.blame_fleet(now);
         }
-        if let Some(current) = self.current.as_mut().filter(|_| need == Need::Replacement) {
+        let doubts_own_edge = need == Need::Replacement && !self.dialer.is_suspended;
+        if let Some(current) = self.current.as_mut().filter(|_| doubts_own_edge) {
             if availability != Availability::Open {
                 self.retries.pace(now, OVERLOADED_GRACE);
             }
@@ -462,83 +501,10 @@ impl Connections {
         }
     }
 
-    fn shake_hands(&mut self, now: Time, edge: SocketAddr) {
-        match self.endpoint.connect(now, edge) {
-            Ok(connection) => self.attempts.push(Attempt {
-                connection,
-                began: now,
-                is_finished: false,
-                credit: 1,
-                next_repeat: now,
-            }),
-            Err(error) => tracing::warn!(%edge, %error, "can't dial an edge"),
-        }
-    }
-
     fn close_current(&mut self, now: Time) {
         self.retries.disconnected();
         if let Some(current) = self.current.take() {
             self.endpoint.close(now, current.connection);
-        }
-    }
-
-    fn follow_handshakes(&mut self, now: Time, download: &mut DownloadState) {
-        for under_way in std::mem::take(&mut self.attempts) {
-            let Attempt { connection: mut attempt, began, .. } = under_way;
-            let edge = attempt.remote_address();
-            let is_move = self.home_edge(began) == Some(edge);
-            let wanted = is_move || self.dialer.need().is_some();
-            let is_confirmed = attempt.take_acknowledged() && under_way.is_finished;
-            let event = if under_way.is_finished {
-                Some(ConnectionEvent::Connected)
-            } else {
-                attempt.poll()
-            };
-            let is_finished = matches!(event, Some(ConnectionEvent::Connected));
-            // An edge that is heard still sends keys and refusals, which a new one can't until it
-            // has the handshake's last packet.
-            let is_heard = self.current.as_ref().is_some_and(|it| now - it.heard < PATIENCE);
-            let rejection = match event.filter(|_| !is_finished || is_confirmed || !is_heard) {
-                Some(ConnectionEvent::Connected) if wanted => {
-                    tracing::debug!(%edge, "connected to an edge");
-                    self.close_current(now);
-                    self.dialer.set_need(now, None);
-                    // The edge is within reach, so if it now hears nothing, the line is at fault.
-                    if !self.retries.is_served {
-                        self.retries.reached(now);
-                    }
-                    download.connected_to(now, edge);
-                    self.current = Some(Current {
-                        least_round_trip: attempt.round_trip(),
-                        connection: attempt,
-                        heard: now,
-                        has_lost_tunnel: false,
-                        requests: 0,
-                        run: (0, now, 0),
-                    });
-                    continue;
-                }
-                None if wanted && now - began < HANDSHAKE_PATIENCE => {
-                    self.attempts.push(Attempt { connection: attempt, is_finished, ..under_way });
-                    continue;
-                }
-                // The console is being served, so a home edge that fails it costs it nothing.
-                _ if is_move => None,
-                Some(ConnectionEvent::Refused) if wanted => {
-                    download.handshake_refused(now);
-                    self.dialer.rebuffed(now, None);
-                    self.dialer.crowded_out();
-                    self.retries.blame_fleet(now);
-                    None
-                }
-                Some(ConnectionEvent::Untrusted(why)) => Some(Failure::Untrusted(why)),
-                Some(ConnectionEvent::Incompatible) => Some(Failure::Incompatible),
-                _ => None,
-            };
-            if let Some(failure) = rejection.and_then(|why| self.dialer.rejected(now, edge, why)) {
-                download.fail(failure);
-            }
-            self.endpoint.close(now, attempt);
         }
     }
 }

@@ -1,208 +1,480 @@
-//! When a member shows its key pass, and to which edge.
+//! When a console shows its key pass, for what, and to which edge.
 //!
-//! A whole crowd may lack a key at once, perhaps because the fleet has none. So for each key a
-//! console goes round the fleet only once, at gaps that fill the time that it has left. One that
-//! changes channel asks at that pace for as long as its last channel's keys would have lasted.
+//! A whole crowd may lack a key at once, perhaps because the fleet has none. So while its keys or
+//! tickets last, a console goes round the fleet only once for the next, at gaps that fill the time
+//! that it has left. After that it asks about every 2 s, however many things it lacks and however
+//! many edges there are, and ever less often while edges that can serve turn its pass down.
 
+mod lane;
+
+use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::ops::Range;
 use std::time::Duration;
 
-use tidecast_wire::key_pass::{Ask, KeyPass};
-use tidecast_wire::message::{MAX_NOTICE_LEN, ToConsole};
+use tidecast_wire::ids::ChannelIndex;
+use tidecast_wire::key_pass::{Ask, Errand, KeyPass, PASS_LIFE, Reply, TokenPiece};
+use tidecast_wire::relay::{TICKET_LEAD, TICKET_RENEWAL};
 use tidecast_wire::time::Time;
 
+use self::lane::{Lane, Round};
 use super::Dialer;
-use crate::stall::{PATIENCE, STALL};
+use crate::download::{Answer, DownloadState, Heard, Lacks};
+use crate::stall::{PATIENCE, SHORT_PATIENCE, STALL};
 
 /// It begins this long before its keys end, which is after its own edge would have sent the next.
 const FIRST_LEAD: Range<Duration> = Duration::from_millis(3500)..Duration::from_millis(5000);
-/// If its last key came by a pass too, it expects no other, and a crowd spreads over the epoch.
+/// If it expects no key from an edge of its own, a crowd spreads over the epoch.
 const LATER_LEAD: Range<Duration> = Duration::from_millis(4000)..Duration::from_millis(13_500);
 /// The last try is a gap and this long before its keys end, since it leaves its channel early.
 const LAST_LEAD: Duration = Duration::from_millis(500);
+/// Its own edge has this long to answer a request for tickets.
+const TICKETS_LATE: Range<Duration> = Duration::from_millis(1200)..Duration::from_millis(2200);
 /// In a small fleet it tries this often all the same, in case datagrams are lost.
 const FEWEST_TRIES: usize = 5;
-/// The gap before it asks for more of the hash list, which edges allow beside its keys. It doubles with each request
-/// that has no answer, up to so many times.
-const HASHES_GAP: (Duration, u32) = (Duration::from_millis(300), 3);
-/// So many such requests outlast a pass.
-const MOST_UNANSWERED: u32 = 20;
+/// The gap between tries once there is nothing left to save. It doubles for so many that are turned down, so many times.
+const SLOW_GAP: Range<Duration> = Duration::from_millis(1600)..Duration::from_millis(2400);
+const BACK_OFF: (u32, u32) = (4, 3);
+/// With no edge, it asks how its links are at least this often. Keys and tickets bring that word sooner.
+const NEWS_GAP: Duration = Duration::from_secs(11);
+/// The gap between two pieces of the hash list or of a token, and between two early reports. Edges allow that
+/// beside its keys. For hashes it doubles with each request that has no answer, up to so many times.
+const PIECE_GAP: (Duration, u32) = (Duration::from_millis(300), 3);
+/// An answer is taken for so many of the last requests.
+const MAX_OUTSTANDING: usize = 16;
 
-/// What an answer to a pass has brought.
-#[derive(PartialEq)]
-pub(super) enum Answer {
-    Hashes,
-    KeysOrRefusal,
+/// How the console's own edge is serving it.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum OwnEdge {
+    Serves,
+    /// It has said to hold off, or has yet to take over the console's channel.
+    IsBusy,
+    /// It owes an acknowledgement.
+    IsLate,
+    /// There is none, or the console is looking for another.
+    IsLost,
+}
+
+/// The errands that an edge counts the console by. They go one at a time, and to one edge while that answers.
+#[derive(Clone, Copy, PartialEq)]
+enum Need {
+    Keys,
+    Tickets,
+    News,
+}
+
+struct Held {
+    pass: KeyPass,
+    since: Time,
+    /// The mark of the token that it goes by.
+    token: u64,
+}
+
+/// A request that has had no answer.
+struct Outstanding {
+    reply: Reply,
+    sent: Time,
+    edge: SocketAddr,
+    errand: Errand,
+    /// The token that its pass went by, or that it shows.
+    token: u64,
 }
 
 pub(super) struct PassHolder {
-    pass: Option<KeyPass>,
+    held: Option<Held>,
     /// Its place in a crowd, from 0 to 1.
     turn: f64,
-    /// Whether the pass came in answer to another, and whether the next one does.
-    is_renewed: bool,
-    is_answered: bool,
-    /// The last edge that answered a pass or a probe, which is asked first.
-    live_edge: Option<SocketAddr>,
-    /// Whether that answer has just ended an outage.
-    is_back: bool,
-    /// The last epoch in which it has asked who sends its channel.
-    asked_for_sources: u64,
-    /// The place in the fleet of the next edge to ask.
-    next_edge: usize,
-    next_try: Time,
-    /// When it began to ask for another channel.
-    joining_since: Option<Time>,
+    download: u32,
+    serial: u32,
+    outstanding: VecDeque<Outstanding>,
+    answers: Vec<(Outstanding, Answer)>,
+    round: Round,
+    visits: Lane,
+    hashes: Lane,
+    tokens: Lane,
+    /// The edge that counts it, and since when. Any in `left` is to be told that it no longer need.
+    host: Option<(SocketAddr, Time)>,
+    left: Vec<SocketAddr>,
+    /// For each [`Need`], when it was last asked for, and when it may next be if the answer did not meet it.
+    tried: [(Time, Time); 3],
+    /// Requests in a row that an edge which can serve has answered as probes.
+    turned_down: u32,
+    /// Answers in a row that have brought no blocks.
+    fruitless: u32,
+    lost_since: Option<Time>,
+    has_news: bool,
+    /// Since when its circuit breaker has waited to hear whether an edge still gets through.
+    pinged: Option<Time>,
     /// When the keys end of the channel that it is on, or was last on.
     keys_end: Time,
+    /// The last epoch in which it has asked who sends its channel, and any edge that it is about to ask.
+    sources: (u64, Option<SocketAddr>),
+    /// The token that it is showing, with how much of that an edge has. And the last that got no verdict.
+    showing: Option<(u64, u16)>,
+    passed_over: Option<u64>,
     due: Option<Time>,
-    /// When it last asked for hashes, and how many of those requests in a row have had no answer.
-    asked_for_hashes: (Time, u32),
-    next_for_hashes: usize,
-    /// The messages of an answer, until the download has them.
-    answer: Option<Vec<u8>>,
 }
 
 impl PassHolder {
     pub fn new(seed: u64) -> Self {
-        let (pass, is_renewed, live_edge, next_edge, next_try, due, answer) = Default::default();
-        let turn = f64::from(seed as u32) / f64::from(u32::MAX);
         Self {
-            pass,
-            turn,
-            is_renewed,
-            live_edge,
-            is_answered: false,
-            is_back: false,
-            asked_for_sources: 0,
-            next_edge,
-            next_try,
-            joining_since: None,
+            held: None,
+            turn: f64::from(seed as u32) / f64::from(u32::MAX),
+            download: (seed >> 32) as u32,
+            serial: 0,
+            outstanding: VecDeque::new(),
+            answers: Vec::new(),
+            round: Round::default(),
+            visits: Lane::default(),
+            hashes: Lane::default(),
+            tokens: Lane::default(),
+            host: None,
+            left: Vec::new(),
+            tried: Default::default(),
+            turned_down: 0,
+            fruitless: 0,
+            lost_since: None,
+            has_news: false,
+            pinged: None,
             keys_end: Time::default(),
-            due,
-            asked_for_hashes: Default::default(),
-            next_for_hashes: 0,
-            answer,
+            sources: (0, None),
+            showing: None,
+            passed_over: None,
+            due: None,
         }
     }
 
-    pub fn keep(&mut self, pass: KeyPass) {
-        (self.pass, self.is_renewed) = (Some(pass), std::mem::take(&mut self.is_answered));
-        self.asked_for_hashes.1 = self.asked_for_hashes.1.min(HASHES_GAP.1);
+    /// Takes a pass that goes by the token with this mark.
+    pub fn keep(&mut self, now: Time, pass: KeyPass, token: u64) {
+        (self.held, self.turned_down) = (Some(Held { pass, since: now, token }), 0);
     }
 
-    /// Takes in a datagram that starts like an answer.
-    pub fn hear(&mut self, from: SocketAddr, datagram: &[u8]) -> Option<Answer> {
-        let messages = self.pass.as_ref()?.open_answer(datagram)?;
-        let answer = match ToConsole::decode(&mut &messages[..], MAX_NOTICE_LEN) {
-            Ok(Some(ToConsole::Hashes { .. })) => Answer::Hashes,
-            _ => Answer::KeysOrRefusal,
-        };
-        match answer {
-            // A key that follows in the same batch takes its place.
-            Answer::Hashes => self.asked_for_hashes.1 = 0,
-            Answer::KeysOrRefusal => (self.pass, self.joining_since) = (None, None),
+    pub fn has_pass(&self) -> bool {
+        self.held.is_some()
+    }
+
+    /// Whether an edge is serving it by its pass.
+    pub fn has_host(&self) -> bool {
+        self.host.is_some()
+    }
+
+    /// Asks its host for news, in place of a ping to an edge of its own.
+    pub fn ping(&mut self, now: Time) {
+        if self.stands_in() {
+            self.has_news |= self.pinged.is_none();
+            self.pinged.get_or_insert(now);
         }
-        (self.answer, self.live_edge, self.is_answered) = (Some(messages), Some(from), true);
-        Some(answer)
     }
 
-    pub fn hear_probe_answer(&mut self, from: SocketAddr, ends_outage: bool) {
-        self.live_edge = Some(from);
-        self.is_back |= ends_outage;
+    /// Whether its host is the only edge that answers the console.
+    pub fn stands_in(&self) -> bool {
+        self.has_host() && self.lost_since.is_some()
     }
 
-    pub fn take_answer(&mut self) -> Option<Vec<u8>> {
-        self.answer.take()
+    pub fn unanswered_since(&self) -> Option<Time> {
+        self.pinged
     }
 
-    /// The request that is due, if any. `request` has what to ask for, and when any keys end.
+    /// Takes in a datagram that starts like an answer. If it is one that an edge counts the console by, it returns that edge.
+    pub fn hear(&mut self, now: Time, datagram: &[u8]) -> Option<SocketAddr> {
+        let mut open = self.outstanding.iter().enumerate().rev();
+        let (at, (fleet_now, messages)) =
+            open.find_map(|(at, it)| Some((at, it.reply.open(datagram)?)))?;
+        let asked = self.outstanding.remove(at).expect("it has just been found");
+        let (edge, is_join) = (asked.edge, asked.errand == Errand::Join);
+        self.turned_down = 0;
+        let is_visit = !matches!(asked.errand, Errand::Hashes(_) | Errand::Token(_));
+        self.lane_of(&asked.errand).answered(edge);
+        if is_visit {
+            let before = self.host.replace((edge, now)).map(|(host, _)| host);
+            self.left.retain(|left| *left != edge);
+            self.left.extend(before.filter(|host| *host != edge));
+            (self.fruitless, self.pinged) = (self.fruitless + 1, None);
+        }
+        let answer = Answer { asked: asked.sent, fleet_now, messages, is_join };
+        self.answers.push((asked, answer));
+        is_visit.then_some(edge)
+    }
+
+    /// An edge that can serve has answered as it would a probe.
+    pub fn hear_probe_answer(&mut self, now: Time, from: SocketAddr, ends_outage: bool) {
+        self.round.live = Some(from);
+        self.turned_down += u32::from(self.visits.note_probe_answer(from));
+        if ends_outage && now < self.keys_end {
+            // The crowd has just sent its probes. Half of the time is kept for more tries.
+            let left = self.keys_end - LAST_LEAD - now;
+            self.visits.rest_until(now + PATIENCE.mul_f64(0.5 + self.turn / 2.0).min(left / 2));
+        } else if ends_outage {
+            self.visits.rest_until(now + PATIENCE.mul_f64(0.25 + self.turn / 2.0));
+        }
+    }
+
+    /// Has it ask a full edge who sends its channel, once for each key. It can't otherwise learn that if the
+    /// sender and its standbys have died with its edge.
+    pub fn ask_for_sources(&mut self, edge: SocketAddr, has: u64) {
+        if self.sources.0 != has {
+            self.sources = (has, Some(edge));
+        }
+    }
+
+    /// Hands the download what has come.
+    pub fn pass_on(&mut self, now: Time, download: &mut DownloadState) {
+        for (asked, answer) in std::mem::take(&mut self.answers) {
+            let Heard { pass, token_bytes, has_verdict } = download.hear_answer(now, &answer);
+            let is_token = matches!(asked.errand, Errand::Token(_));
+            if is_token {
+                self.showing = token_bytes.map(|bytes| (asked.token, bytes));
+                self.passed_over = (!has_verdict && token_bytes.is_none()).then_some(asked.token);
+            }
+            // The renewal of an earlier pass may come after one that goes by a later token.
+            let is_latest = self.held.as_ref().is_some_and(|held| held.token == asked.token);
+            if let Some(pass) = pass.filter(|_| is_token || is_latest) {
+                self.keep(now, pass, asked.token);
+            }
+        }
+    }
+
+    /// The requests that are due. A slow line adds its `line_delay` to the gaps between pieces.
     pub fn show(
         &mut self,
-        now: Time,
-        request: Option<(Ask, Option<Time>)>,
-        is_edge_late: bool,
-        dialer: &mut Dialer,
-    ) -> Option<(SocketAddr, Vec<u8>)> {
-        self.due = None;
-        let (joining_since, is_back) =
-            (self.joining_since.take(), std::mem::take(&mut self.is_back));
-        let (pass, (ask, keys_end)) = self.pass.as_ref().zip(request)?;
-        let leads = if self.is_renewed && keys_end.is_some() { LATER_LEAD } else { FIRST_LEAD };
-        let lead = leads.start + (leads.end - leads.start).mul_f64(self.turn);
-        self.keys_end = keys_end.unwrap_or(self.keys_end);
-        let start = match keys_end {
-            Some(end) => end - lead,
-            // An edge that answers decides on joins, and counts them on its links.
-            None if dialer.need().is_none() && !is_edge_late => return None,
-            None => {
-                self.next_try = joining_since.map_or(Time::default(), |_| self.next_try);
-                *self.joining_since.insert(joining_since.unwrap_or(now))
-            }
-        };
-        let end = keys_end.unwrap_or(self.keys_end.max(start + lead));
-        if is_back {
-            // The crowd has just sent its probes. Half of the time is kept for more tries.
-            let rest = PATIENCE.mul_f64(0.5 + self.turn / 2.0).min((end - LAST_LEAD - now) / 2);
-            self.next_try = self.next_try.max(now + rest);
-        }
-        let (due, count) = (self.next_try.max(start), dialer.edges().len());
-        self.due = Some(due).filter(|due| *due < end - LAST_LEAD && count > 0);
-        self.due.filter(|due| now >= *due)?;
-        let is_first = self.next_try < due;
-        self.next_try = now + (lead - LAST_LEAD) / count.max(FEWEST_TRIES) as u32;
-        self.due = Some(self.next_try);
-        // An answer's address can be forged, so only one of the fleet's is believed.
-        let live =
-            self.live_edge.filter(|live| is_first && dialer.edges().any(|edge| edge == *live));
-        let edge = live.or_else(|| dialer.give_turn(now)).or_else(|| {
-            self.next_edge += 1;
-            dialer.edges().nth(self.next_edge % count)
-        })?;
-        Some((edge, pass.request(ask)))
-    }
-
-    /// A request for the key that it has already, once for each key. The answer names the channel's
-    /// sources, which the console can't otherwise learn if its sender and standbys died with its edge.
-    pub fn ask_for_sources(&mut self, ask: Ask) -> Option<Vec<u8>> {
-        let (pass, has) = self.pass.as_ref().zip(ask.has)?;
-        (std::mem::replace(&mut self.asked_for_sources, has) != has)
-            .then(|| pass.request(Ask { has: Some(has.saturating_sub(1)), ..ask }))
-    }
-
-    /// The request for the hash list from a span on, if one is due. A slow line adds its `line_delay` to each gap.
-    pub fn ask_for_hashes(
-        &mut self,
         (now, line_delay): (Time, Duration),
-        from: Option<u32>,
-        dialer: &Dialer,
-    ) -> Option<(SocketAddr, Vec<u8>)> {
-        let Some(from) = from.filter(|_| !dialer.is_outage()) else {
-            // Most of a crowd soon has connections again, and is left the time for that.
-            self.asked_for_hashes.0 = now + STALL.mul_f64(1.0 + self.turn);
-            return None;
+        own_edge: OwnEdge,
+        download: &mut DownloadState,
+        dialer: &mut Dialer,
+    ) -> Vec<(SocketAddr, Vec<u8>)> {
+        self.due = None;
+        self.held.take_if(|held| now - held.since > PASS_LIFE);
+        let is_lost = own_edge == OwnEdge::IsLost;
+        self.lost_since = is_lost.then(|| self.lost_since.unwrap_or(now));
+        let Some(token) = self.held.as_ref().map(|held| held.token) else {
+            self.host = None;
+            return Vec::new();
         };
-        let (pass, (last, unanswered)) = (self.pass.as_ref()?, self.asked_for_hashes);
-        let gap = HASHES_GAP.0.max(line_delay) * (1 << unanswered.min(HASHES_GAP.1));
-        if now < last + gap || unanswered >= MOST_UNANSWERED {
-            return None;
+        let Some(lacks) = download.lacks(now) else { return Vec::new() };
+        self.round.is_ipv6 = lacks.is_ipv6;
+        self.has_news = is_lost && self.has_host() && (self.has_news || download.has_news(now));
+        if lacks.has_data {
+            self.fruitless = 0;
         }
-        let live = dialer.edges().find(|edge| unanswered == 0 && self.live_edge == Some(*edge));
-        let edge = live.or_else(|| {
-            self.next_for_hashes += 1;
-            dialer.edges().nth(self.next_for_hashes.checked_rem(dialer.edges().len())?)
-        })?;
-        self.asked_for_hashes = (now, unanswered + 1);
-        Some((edge, pass.request(Ask::for_hashes(from))))
+        if let Some((host, since)) = self.host
+            && own_edge == OwnEdge::Serves
+            && self.is_due(now, since + PATIENCE)
+        {
+            self.left.push(host);
+            self.host = None;
+        }
+        let mut errands =
+            Vec::from_iter(self.left.drain(..).map(|edge| (edge, Errand::Leave, token)));
+        errands
+            .extend(self.next_visit(now, own_edge, &lacks, dialer).map(|it| (it.0, it.1, token)));
+        let gap = PIECE_GAP.0.max(line_delay);
+        errands.extend(self.next_hashes((now, gap), &lacks, dialer).map(|it| (it.0, it.1, token)));
+        errands.extend(self.next_token((now, gap), is_lost, download, dialer));
+        let probe = dialer.standing(now).to_bytes();
+        let request = |(edge, errand, token)| {
+            let messages = download.messages_for(now, &errand);
+            self.request(now, (edge, errand, token), (lacks.channel, messages), probe)
+        };
+        errands.into_iter().filter_map(request).collect()
     }
 
-    /// Whether its last answer came for a pass, and not over a connection.
-    pub fn is_renewed(&self) -> bool {
-        self.is_renewed
+    /// What tells any edge that counts the console that it has ended.
+    pub fn leave(&mut self, now: Time) -> Option<(SocketAddr, Vec<u8>)> {
+        let (host, _) = self.host.take()?;
+        self.request(now, (host, Errand::Leave, 0), Default::default(), [0; 3])
     }
 
     pub fn deadline(&self) -> Option<Time> {
         self.due
+    }
+
+    fn next_visit(
+        &mut self,
+        now: Time,
+        own_edge: OwnEdge,
+        lacks: &Lacks,
+        dialer: &mut Dialer,
+    ) -> Option<(SocketAddr, Errand)> {
+        if self.sources.1.is_some()
+            && self.is_due(now, self.visits.free_at(Duration::ZERO))
+            && let (Some(edge), Some((has, _))) = (self.sources.1.take(), lacks.keys)
+        {
+            self.visits.sent(now, edge);
+            return Some((edge, Errand::NextKey(has)));
+        }
+        let tries = dialer.edges().len().max(FEWEST_TRIES) as u32;
+        let slow_gap = self.slow_gap();
+        let mut next: Option<(Need, Errand, Duration, bool)> = None;
+        let wanted = self.wanted(own_edge, lacks, dialer);
+        for (need, errand, span) in wanted {
+            let (last, not_before) = self.tried[need as usize];
+            let is_urgent = now < span.end;
+            let gap = if is_urgent { self.urgent_span(need, &span) / tries } else { slow_gap };
+            let due = span.start.max(not_before).max(self.visits.free_at(gap));
+            // Of those that are due, the one that was asked for longest ago goes. Any other brings the news too.
+            let tried = self.tried;
+            let goes_first = |other: &Need| need != Need::News && last < tried[*other as usize].0;
+            if self.is_due(now, due) && next.as_ref().is_none_or(|it| goes_first(&it.0)) {
+                next = Some((need, errand, gap, is_urgent));
+            }
+        }
+        let (need, errand, gap, is_urgent) = next?;
+        let edge = self.round.edge_for(now, &self.visits, is_urgent, dialer)?;
+        let again = match need {
+            Need::News => PIECE_GAP.0 * 2,
+            Need::Keys | Need::Tickets => gap.min(slow_gap),
+        };
+        self.tried[need as usize] = (now, now + again);
+        self.visits.sent(now, edge);
+        self.has_news = false;
+        self.is_due(now, now + gap.min(again));
+        Some((edge, errand))
+    }
+
+    /// What it would ask for, each with the time from when that is due until it is too late to save any blocks.
+    fn wanted(
+        &mut self,
+        own_edge: OwnEdge,
+        lacks: &Lacks,
+        dialer: &Dialer,
+    ) -> Vec<(Need, Errand, Range<Time>)> {
+        let (mut wanted, is_lost) = (Vec::new(), own_edge == OwnEdge::IsLost);
+        if let Some((has, end)) = lacks.keys {
+            let expects_none = is_lost && (self.has_host() || dialer.is_queueing());
+            let lead = self.within(if expects_none { LATER_LEAD } else { FIRST_LEAD });
+            self.keys_end = end;
+            wanted.push((Need::Keys, Errand::NextKey(has), end - lead..end - LAST_LEAD));
+        } else if lacks.channel.is_some() && own_edge >= OwnEdge::IsLate {
+            // An edge that answers decides on joins.
+            wanted.push((Need::Keys, Errand::Join, Time::default()..self.keys_end));
+        }
+        if let Some(asked) = lacks.tickets_since {
+            let start = if is_lost { asked } else { asked + self.within(TICKETS_LATE) };
+            let end = asked + (TICKET_LEAD - TICKET_RENEWAL) - LAST_LEAD;
+            wanted.push((Need::Tickets, Errand::Tickets, start..end));
+        }
+        let news = match (self.host, self.lost_since) {
+            _ if lacks.count_by.is_some() && own_edge >= OwnEdge::IsLate => Some(Time::default()),
+            (_, None) => None,
+            // Its probes will find an edge that returns.
+            _ if dialer.is_outage() => None,
+            (None, Some(lost)) => Some(lost + NEWS_GAP),
+            _ if self.has_news => Some(Time::default()),
+            (Some((_, answered)), _) if lacks.has_data || lacks.is_jammed => {
+                Some(answered + NEWS_GAP)
+            }
+            // A relay may be about to come back, or a layer to open.
+            (Some((_, answered)), _) => Some(
+                answered + NEWS_GAP.min(PATIENCE * (1 << self.fruitless.saturating_sub(1).min(3))),
+            ),
+        };
+        let end = lacks.count_by.unwrap_or_default();
+        wanted.extend(news.map(|start| (Need::News, Errand::News, start..end)));
+        wanted
+    }
+
+    /// The time in which it goes once round the fleet.
+    fn urgent_span(&self, need: Need, span: &Range<Time>) -> Duration {
+        match need {
+            Need::Keys | Need::Tickets if span.start > Time::default() => span.end - span.start,
+            _ => self.within(FIRST_LEAD) - LAST_LEAD,
+        }
+    }
+
+    fn next_hashes(
+        &mut self,
+        (now, gap): (Time, Duration),
+        lacks: &Lacks,
+        dialer: &mut Dialer,
+    ) -> Option<(SocketAddr, Errand)> {
+        let Some(from) = lacks.hashes_from.filter(|_| !dialer.is_outage()) else {
+            // Most of a crowd soon has connections again, and is left the time for that.
+            self.hashes.rest_until(now + STALL.mul_f64(1.0 + self.turn));
+            return None;
+        };
+        let gap = match self.hashes.unanswered {
+            tries @ 0..=8 => gap * (1 << tries.min(PIECE_GAP.1)),
+            _ => self.slow_gap().max(NEWS_GAP),
+        };
+        self.is_due(now, self.hashes.paced_at(gap)).then_some(())?;
+        self.hashes.follow(&self.visits);
+        let edge = self.round.edge_for(now, &self.hashes, true, dialer)?;
+        self.hashes.sent(now, edge);
+        Some((edge, Errand::Hashes(from)))
+    }
+
+    fn next_token(
+        &mut self,
+        (now, gap): (Time, Duration),
+        is_lost: bool,
+        download: &DownloadState,
+        dialer: &mut Dialer,
+    ) -> Option<(SocketAddr, Errand, u64)> {
+        let held = self.held.as_ref()?;
+        let own = is_lost.then_some(held.token);
+        let (mark, text) = download.token.for_pass(now, own, self.passed_over)?;
+        let room = held.pass.room_for_token();
+        let gap = match self.tokens.unanswered as usize {
+            0 => gap,
+            1..FEWEST_TRIES => gap.max(SHORT_PATIENCE),
+            _ => self.slow_gap(),
+        };
+        self.is_due(now, self.tokens.paced_at(gap)).then_some(())?;
+        self.tokens.follow(&self.visits);
+        let edge = self.round.edge_for(now, &self.tokens, true, dialer)?;
+        self.tokens.sent(now, edge);
+        let offset = self.showing.filter(|it| it.0 == mark).map_or(0, |it| it.1);
+        let rest = text.as_bytes().get(usize::from(offset)..).unwrap_or_default();
+        let (length, bytes) = (text.len() as u16, rest[..room.min(rest.len())].to_vec());
+        Some((edge, Errand::Token(TokenPiece { length, offset, bytes }), mark))
+    }
+
+    fn request(
+        &mut self,
+        now: Time,
+        (edge, errand, token): (SocketAddr, Errand, u64),
+        (channel, messages): (Option<ChannelIndex>, Vec<u8>),
+        probe: [u8; 3],
+    ) -> Option<(SocketAddr, Vec<u8>)> {
+        let Held { pass, since, .. } = self.held.as_ref()?;
+        self.serial += 1;
+        let (download, serial, age) = (self.download, self.serial, (now - *since).as_secs() as u16);
+        let ask = Ask { download, serial, age, errand, channel, messages };
+        let (datagram, reply) = pass.request(&ask, probe);
+        if ask.errand != Errand::Leave {
+            self.outstanding.drain(..(self.outstanding.len() + 1).saturating_sub(MAX_OUTSTANDING));
+            self.outstanding.push_back(Outstanding {
+                reply,
+                sent: now,
+                edge,
+                errand: ask.errand,
+                token,
+            });
+        }
+        Some((edge, datagram))
+    }
+
+    fn lane_of(&mut self, errand: &Errand) -> &mut Lane {
+        match errand {
+            Errand::Hashes(_) => &mut self.hashes,
+            Errand::Token(_) => &mut self.tokens,
+            _ => &mut self.visits,
+        }
+    }
+
+    /// Whether a time has come. If not, it is woken then.
+    fn is_due(&mut self, now: Time, due: Time) -> bool {
+        if now < due {
+            self.due = Some(self.due.map_or(due, |other| other.min(due)));
+        }
+        now >= due
+    }
+
+    fn slow_gap(&self) -> Duration {
+        self.within(SLOW_GAP) * (1 << (self.turned_down / BACK_OFF.0).min(BACK_OFF.1))
+    }
+
+    fn within(&self, range: Range<Duration>) -> Duration {
+        range.start + (range.end - range.start).mul_f64(self.turn)
     }
 }

@@ -12,6 +12,9 @@ impl Connections {
         if self.is_narrow && !doubts_udp {
             return Vec::from_iter(self.edge());
         }
+        if self.dialer.is_suspended && !doubts_udp {
+            return Vec::new();
+        }
         let Some(edge) = self.settled_edge() else {
             return self.dialer.edges_to_tunnel_to(now, doubts_udp);
         };
@@ -29,8 +32,9 @@ impl Connections {
             || self.attempts.iter().any(|attempt| attempt.connection.remote_address() == edge)
     }
 
-    pub fn probe(&mut self, edge: SocketAddr) {
-        self.endpoint.probe(edge);
+    /// Asks an edge out of turn.
+    pub fn probe(&mut self, now: Time, edge: SocketAddr) {
+        self.endpoint.probe(edge, self.dialer.standing(now));
     }
 
     /// A tunnel to an edge has opened. A connection moves into it and keeps its place there, but a
@@ -42,7 +46,7 @@ impl Connections {
             self.changed_path(now);
         }
         if self.settled_edge() != Some(edge) {
-            self.probe(edge);
+            self.probe(now, edge);
         }
         if self.dialer.tunnelled(now, edge, is_own) || self.is_moving_to(now, edge) {
             self.shake_hands(now, edge);

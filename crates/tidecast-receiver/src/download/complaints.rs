@@ -23,8 +23,8 @@ impl DownloadState {
         let (since, offered) = self.connection.filter(|_| self.release_wait.is_none())?;
         let waited =
             self.waited(now) + if self.is_tunnelled { TUNNEL_DELAY } else { Duration::ZERO };
-        let is_moving = self.transfer.as_ref().is_some_and(|t| t.membership.is_moving());
-        let (stall, is_new) = (&mut self.stall, !offered || is_moving);
+        let is_new = (!offered || self.is_moving()) && !self.is_suspended();
+        let stall = &mut self.stall;
         if stall.complain(now, waited) || (is_new && stall.insist(now, since, waited)) {
             self.outbox.commands.push_back(Command::Send(Message::Own(Request::Stalled(waited))));
         }

@@ -10,7 +10,7 @@ use tidecast_wire::time::Time;
 
 use crate::blocks::Source;
 use crate::edge_fault::{EdgeFault, check_channel_status};
-use crate::outbox::{Command, Outbox};
+use crate::outbox::Outbox;
 use crate::transfer::Transfer;
 
 /// The longest that a console waits on an edge's word.
@@ -55,7 +55,6 @@ pub(super) fn dispatch(
             let channel = transfer.membership.channel_at(channel);
             channel.into_iter().for_each(|channel| channel.anchor(sequence, anchor));
         }
-        Message::Own(Notice::KeyPass(pass)) => outbox.commands.push_back(Command::KeepPass(pass)),
         Message::Own(Notice::JoinRefused { channel, retry_after }) => {
             transfer.membership.refused(now, channel, retry_after.min(LONGEST_RETRY), outbox);
         }

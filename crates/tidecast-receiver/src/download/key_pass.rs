@@ -1,55 +1,168 @@
 //! What a download asks for with its key pass, and what it does with the answer.
 
-use tidecast_wire::key_pass::Ask;
-use tidecast_wire::message::{MAX_NOTICE_LEN, Message, Notice, ToConsole};
-use tidecast_wire::time::Time;
+use std::time::Duration;
+
+use tidecast_wire::ids::ChannelIndex;
+use tidecast_wire::key_pass::{Errand, KeyPass};
+use tidecast_wire::message::{
+    MAX_NOTICE_LEN, Measurements, Message, Notice, Reported, Request, ToConsole, ToEdge,
+};
+use tidecast_wire::time::{FleetTime, Time};
 
 use super::DownloadState;
 use super::dispatch::dispatch;
+use crate::outbox::{Command, Outbox};
 use crate::transfer::Transfer;
 
-impl DownloadState {
-    /// What a member would ask for with its pass, and when its keys end if it is on a channel. A pass
-    /// is no better than the token that it was made for, so one whose token was refused asks for nothing.
-    pub(crate) fn pass_request(&self) -> Option<(Ask, Option<Time>)> {
-        let Transfer { membership, layers_in_reach, .. } =
-            self.transfer.as_ref().filter(|_| !self.finished && !self.token.is_awaited())?;
-        let (channel, has) = match membership.granted() {
-            Some(channel) => (channel.index, Some(channel.last_sequence()?)),
-            None => (membership.next_channel()?, None),
-        };
-        Some((
-            Ask { has, layers: *layers_in_reach, channel, hashes_from: None },
-            membership.keys_end(),
-        ))
-    }
-
+/// What a download would ask for, if its own edge does not give it.
+#[derive(Default)]
+pub(crate) struct Lacks {
+    pub is_ipv6: bool,
+    pub has_data: bool,
+    pub is_jammed: bool,
+    /// The channel that it is on, or would join.
+    pub channel: Option<ChannelIndex>,
+    /// If it is on that, the epoch of its last key, and when that ends.
+    pub keys: Option<(u64, Time)>,
+    /// When it asked for tickets, if it has had none since.
+    pub tickets_since: Option<Time>,
     /// The first span whose hash it lacks, if it has rows to prove and only its pass to get that with.
-    pub(crate) fn hashes_to_ask_for(&self) -> Option<u32> {
-        let may_ask = self.has_only_pass && !self.finished && !self.token.is_awaited();
-        let Transfer { ledger, fetches, .. } =
-            self.transfer.as_ref().filter(|_| may_ask && self.cap_bps != Some(0))?;
-        fetches.first_lacking_hash().filter(|_| ledger.received_bytes() > ledger.proven_bytes())
+    pub hashes_from: Option<u32>,
+    /// If it is complete, until when it tries to get itself counted.
+    pub count_by: Option<Time>,
+}
+
+/// An edge's answer to a pass.
+pub(crate) struct Answer {
+    pub asked: Time,
+    pub fleet_now: FleetTime,
+    pub messages: Vec<u8>,
+    pub is_join: bool,
+}
+
+/// What an answer has said about the pass and its token.
+#[derive(Default)]
+pub(crate) struct Heard {
+    pub pass: Option<KeyPass>,
+    pub token_bytes: Option<u16>,
+    pub has_verdict: bool,
+}
+
+impl DownloadState {
+    /// A pass is no better than the token that it was made for, so one whose token was refused asks for nothing.
+    pub(crate) fn lacks(&self, now: Time) -> Option<Lacks> {
+        let Transfer { membership, ledger, fetches, breaker, .. } =
+            self.transfer.as_ref().filter(|_| !self.token.is_awaited())?;
+        let lacks = Lacks { is_ipv6: self.is_ipv6, ..Lacks::default() };
+        if self.finished {
+            return Some(Lacks { count_by: Some(self.last_report.as_ref()?.until), ..lacks });
+        }
+        let channel = membership.granted();
+        let has_rows = ledger.received_bytes() > ledger.proven_bytes();
+        let needs_hashes = self.has_only_pass && has_rows && self.cap_bps != Some(0);
+        Some(Lacks {
+            has_data: self.has_data(now),
+            is_jammed: breaker.is_open(),
+            channel: channel.map(|it| it.index).or(membership.chosen()),
+            keys: channel.and_then(|it| it.last_sequence()).zip(membership.keys_end()),
+            tickets_since: fetches.sources.question(now).map(|(since, _)| since),
+            hashes_from: fetches.first_lacking_hash().filter(|_| needs_hashes),
+            ..lacks
+        })
     }
 
-    /// Whether its channel is silent, with no sign that a jammed link is to blame.
-    pub(crate) fn may_have_lost_sender(&self, now: Time) -> bool {
-        let is_silent = self.transfer.as_ref().is_some_and(|it| it.measurements(now).silent);
-        is_silent && !self.is_path_full()
+    /// Whether it has something to report that can't wait for its next keys or tickets.
+    pub(crate) fn has_news(&mut self, now: Time) -> bool {
+        let transfer = self.transfer.as_ref().filter(|_| !self.finished);
+        transfer.is_some_and(|transfer| self.pass_reporter.has_news(now, transfer))
     }
 
-    pub(crate) fn hear_answer_to_pass(&mut self, now: Time, mut messages: &[u8]) {
-        let Some(transfer) = &mut self.transfer else { return };
-        let announced = &mut None;
-        while let Ok(Some(message)) = ToConsole::decode(&mut messages, MAX_NOTICE_LEN) {
-            if let Message::Own(Notice::Refused { reason, retry_after, .. }) = message {
-                return self.refused(now, reason, retry_after);
+    /// The encoded messages that go with an errand. They are what it would say on a connection.
+    pub(crate) fn messages_for(&mut self, now: Time, errand: &Errand) -> Vec<u8> {
+        let is_visit = !matches!(errand, Errand::Leave | Errand::Hashes(_) | Errand::Token(_));
+        let Some(transfer) = self.transfer.as_ref().filter(|_| is_visit) else { return Vec::new() };
+        let mut said = Outbox::default();
+        said.connected = true;
+        let completions = match &mut self.last_report {
+            Some(last) => last.send_by_pass(&mut said),
+            None => {
+                self.pass_reporter.report(now, transfer, &mut said);
+                0
             }
-            if let Err(fault) = dispatch(now, message, transfer, announced, &mut self.outbox) {
-                return tracing::debug!(%fault, "an edge answered a key pass wrongly");
+        };
+        if let Some((_, question)) = transfer.fetches.sources.question(now)
+            && *errand == Errand::Tickets
+        {
+            said.send(Request::Relay(question.clone()));
+        }
+        // While it has a connection, its bytes are left for that to count.
+        let earlier = match self.outbox.connected && !self.finished {
+            true => said.reported,
+            false => std::mem::replace(&mut self.outbox.reported, said.reported),
+        };
+        let mut bytes = Vec::new();
+        ToEdge::Own(Request::Moved(Reported { completions, is_latest: true, ..earlier }))
+            .encode(&mut bytes);
+        for command in said.commands {
+            let Command::Send(message) = command else {
+                unreachable!("it has only been sent messages")
+            };
+            message.encode(&mut bytes);
+        }
+        bytes
+    }
+
+    /// The epoch of its last key, if its channel is silent with no sign that a jammed link is to blame.
+    pub(crate) fn may_have_lost_sender(&self, now: Time) -> Option<u64> {
+        let transfer = self.transfer.as_ref().filter(|_| !self.is_path_full())?;
+        let Measurements { silent, .. } = transfer.measurements(now);
+        transfer.membership.granted().filter(|_| silent)?.last_sequence()
+    }
+
+    pub(crate) fn hear_answer(&mut self, now: Time, answer: &Answer) -> Heard {
+        let (mut heard, mut messages, announced) =
+            (Heard::default(), &answer.messages[..], &mut None);
+        if let Some(Transfer { membership, .. }) = &mut self.transfer {
+            membership.keyring.bound(now, answer.fleet_now, now - answer.asked);
+            if answer.is_join {
+                membership.await_keys_by_pass();
             }
         }
-        transfer.membership.join_by_pass();
-        transfer.hurry();
+        while let Ok(Some(message)) = ToConsole::decode(&mut messages, MAX_NOTICE_LEN) {
+            match (message, self.transfer.as_mut().filter(|_| !self.finished)) {
+                (Message::Own(Notice::KeyPass(pass)), _) => heard.pass = Some(pass),
+                (Message::Own(Notice::HasTokenBytes(bytes)), _) => heard.token_bytes = Some(bytes),
+                (Message::Own(Notice::TokenAccepted { mark, left, platform }), _) => {
+                    heard.has_verdict = true;
+                    self.token.accepted_by_pass(now, (mark, left), platform);
+                }
+                (Message::Own(Notice::RenewalRefused { mark, reason }), _) => {
+                    heard.has_verdict =
+                        self.token.refused_by_pass(now, (mark, reason), &mut self.outbox)
+                }
+                (Message::Own(Notice::Grace(proof)), _) => {
+                    self.token.tokens.grace().proof = Some(proof)
+                }
+                (Message::Own(Notice::Counted | Notice::Refused { .. }), None) => {
+                    self.last_report = None
+                }
+                (Message::Own(Notice::Refused { reason, .. }), _) => {
+                    self.refused(now, reason, Duration::ZERO)
+                }
+                (message, Some(transfer)) => {
+                    if let Err(fault) =
+                        dispatch(now, message, transfer, announced, &mut self.outbox)
+                    {
+                        tracing::debug!(%fault, "an edge answered a key pass wrongly");
+                    }
+                }
+                (_, None) => {}
+            }
+        }
+        if let Some(transfer) = &mut self.transfer {
+            transfer.membership.join_by_pass(&mut self.outbox);
+            transfer.hurry();
+        }
+        heard
     }
 }

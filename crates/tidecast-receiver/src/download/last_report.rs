@@ -11,7 +11,7 @@ use tidecast_wire::refusal::Refusal;
 use tidecast_wire::time::Time;
 
 use super::DownloadState;
-use crate::outbox::{Command, Failure, Output};
+use crate::outbox::{Command, Failure, Outbox, Output};
 
 /// The longest that a finished download tries to get itself counted. That is time to find its edge
 /// silent, to go once round the fleet, and to shake hands.
@@ -24,10 +24,24 @@ pub(super) struct LastReport {
     measured: Measurements,
     /// The connections on which it has gone.
     tries: u8,
-    until: Time,
+    pub until: Time,
+    /// How many tries there had been before it first went by a pass, if it has.
+    before_pass: Option<u8>,
     /// Whether its edge has acknowledged it, so that no silence would be noticed.
     pub is_acknowledged: bool,
     repeat_at: Option<Time>,
+}
+
+impl LastReport {
+    /// Puts it in a request by a pass, and returns how often it has gone before. All of those count as one try.
+    pub fn send_by_pass(&mut self, request: &mut Outbox) -> u8 {
+        request.send(Request::Report(self.measured));
+        *self.before_pass.get_or_insert_with(|| {
+            let before = self.tries;
+            self.tries = before.saturating_add(1);
+            before
+        })
+    }
 }
 
 impl DownloadState {
@@ -88,8 +102,14 @@ impl DownloadState {
     pub(super) fn await_count(&mut self, now: Time, measured: Measurements) {
         let tries = self.outbox.connected.into();
         let until = now + LAST_REPORT_PATIENCE;
-        self.last_report =
-            Some(LastReport { measured, tries, until, is_acknowledged: false, repeat_at: None });
+        self.last_report = Some(LastReport {
+            measured,
+            tries,
+            until,
+            before_pass: None,
+            is_acknowledged: false,
+            repeat_at: None,
+        });
     }
 
     pub(super) fn hear_when_finished(&mut self, message: ToConsole<'_>) {

@@ -65,6 +65,7 @@ impl DownloadState {
         transfer.membership.keyring.anchor(now, offer.now);
         transfer.take_status(offer.channel_status);
         transfer.membership.reconnected(now, &mut self.outbox);
+        transfer.fetches.sources.repeat_question();
         self.reporter.tell_of_earlier_edges(0, &mut self.outbox);
         self.reporter.start(now);
         self.stall.start(now);

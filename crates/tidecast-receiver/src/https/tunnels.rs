@@ -65,7 +65,7 @@ impl Tunnels {
             self.search.stop(now, streams);
         } else {
             let probes = self.search.run(now, (&edges, self.doubts_udp), streams);
-            probes.into_iter().for_each(|edge| connections.probe(edge));
+            probes.into_iter().for_each(|edge| connections.probe(now, edge));
         }
         if matches!(self.test, Test::Trial(end) if now >= end) {
             self.put_off_test(now);
@@ -170,7 +170,8 @@ impl Tunnels {
         partial.extend_from_slice(bytes);
         let mut rest = &partial[..];
         while let Some(datagram) = take_datagram(&mut rest) {
-            if let Some(Availability::Full(_)) = Availability::from_answer(datagram) {
+            let said = Availability::from_answer(datagram);
+            if said.is_some_and(|it| matches!(it, Availability::Full(_)) || it.outage().is_some()) {
                 *kept_until = now;
                 connections.give_up_handshakes(now, edge);
             }

@@ -385,7 +385,10 @@ impl Channel {
                 give_key(layer, key.for_layer(&self.plan, index), epoch, outbox);
             }
         }
-        self.keys.retain(|(held, _)| held.sequence != sequence);
+        // A fleet that has restarted skips the epochs that were to come.
+        self.keys.retain(|(held, then)| {
+            held.sequence > sequence || held.sequence < sequence && then.ends <= epoch.ends
+        });
         self.keys.drain(..self.keys.len().saturating_sub(Opener::MAX_KEYS - 1));
         self.keys.push((key, epoch));
     }

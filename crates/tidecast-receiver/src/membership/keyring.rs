@@ -37,6 +37,11 @@ impl Keyring {
         self.anchor = (now, fleet_then.max(self.fleet_time(now) - DRIFT));
     }
 
+    /// Takes in a reading that is at most this old. It moves the clock only if that has jumped in an outage.
+    pub fn bound(&mut self, now: Time, fleet_then: FleetTime, age: Duration) {
+        self.anchor = (now, self.fleet_time(now).clamp(fleet_then, fleet_then + age));
+    }
+
     fn fleet_time(&self, now: Time) -> FleetTime {
         self.anchor.1 + (now - self.anchor.0)
     }

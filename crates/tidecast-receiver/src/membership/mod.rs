@@ -44,8 +44,8 @@ pub(crate) struct Membership {
     channel: Option<Channel>,
     /// The channel that it has decided on.
     chosen: Option<ChannelIndex>,
-    /// Whether it left its last channel by choice, and no edge has answered a join since.
-    is_changing: bool,
+    /// Set while it reads the answer to a join by its pass.
+    is_joining_by_pass: bool,
     /// The number of the last `MC_STATE`, of any channel.
     state_sequence: u64,
     /// Until when the edge refuses joins.
@@ -65,7 +65,7 @@ impl Membership {
             asked: None,
             channel: None,
             chosen: None,
-            is_changing: false,
+            is_joining_by_pass: false,
             refused_until: Time::default(),
             released_at: None,
         }
@@ -93,25 +93,35 @@ impl Membership {
     pub fn choose(&mut self, now: Time, index: Option<ChannelIndex>, outbox: &mut Outbox) {
         self.chosen = index;
         if self.index() != index {
-            self.is_changing |= self.granted().is_some();
             self.release(now, Reason::Unspecified, outbox);
         }
-        let may_ask = outbox.connected && now >= self.refused_until && self.index().is_none();
+        let may_ask = outbox.may_ask() && now >= self.refused_until && self.index().is_none();
         if let Some(index) = index.filter(|_| may_ask) {
             self.asked = Some(index);
             outbox.send(Request::Join(index));
         }
     }
 
-    /// The channel that it has left another for, and is not yet on.
-    pub fn next_channel(&self) -> Option<ChannelIndex> {
-        self.chosen.filter(|_| self.is_changing)
+    /// The channel that it has decided on.
+    pub fn chosen(&self) -> Option<ChannelIndex> {
+        self.chosen
     }
 
-    /// Joins the channel whose keys a pass has brought. Any edge that it has asked still owes its answer.
-    pub fn join_by_pass(&mut self) {
-        if let Some(channel) = self.channel.as_mut().filter(|it| it.last_sequence().is_some()) {
-            channel.is_granted |= std::mem::take(&mut self.is_changing);
+    /// The answer to a join by its pass has come, unless it has joined otherwise since.
+    pub fn await_keys_by_pass(&mut self) {
+        self.is_joining_by_pass = self.granted().is_none();
+    }
+
+    /// Joins any channel whose keys that answer has brought. Its own edge is asked too, or it would send no more.
+    pub fn join_by_pass(&mut self, outbox: &mut Outbox) {
+        let channel = self.channel.as_mut().filter(|it| it.last_sequence().is_some());
+        let Some(channel) = channel.filter(|_| self.is_joining_by_pass) else {
+            return self.is_joining_by_pass = false;
+        };
+        (channel.is_granted, self.is_joining_by_pass) = (true, false);
+        self.refused_until = Time::default();
+        if outbox.may_ask() && self.asked.replace(channel.index).is_none() {
+            outbox.send(Request::Join(channel.index));
         }
     }
 
@@ -138,7 +148,7 @@ impl Membership {
         if self.channel.as_ref().is_some_and(|channel| channel.id == announce.channel) {
             return self.set_sources(index, announce.source, standbys, outbox);
         }
-        if self.asked.or(self.next_channel()) == Some(index) {
+        if self.asked.or(self.chosen.filter(|_| self.is_joining_by_pass)) == Some(index) {
             // A fleet that was restored may have published the title again, under other IDs.
             self.channel.iter_mut().for_each(|old| old.leave_all(Time::default(), false, outbox));
             let sources = self.sources(announce.source, standbys, outbox);
@@ -191,7 +201,7 @@ impl Membership {
             let declined = ChannelState::DeclinedJoin(Reason::Unspecified);
             return outbox.send_soon(now, self.state(join.channel, declined));
         };
-        (self.asked, self.is_changing) = (None, false);
+        self.asked = None;
         if channel.has_key(join.key_sequence) {
             channel.is_granted = true;
             outbox.send_with_next(self.state(join.channel, ChannelState::Joined));
@@ -203,7 +213,7 @@ impl Membership {
     pub fn refused(&mut self, now: Time, index: ChannelIndex, wait: Duration, outbox: &mut Outbox) {
         if self.asked == Some(index) {
             self.release(now, Reason::Unspecified, outbox);
-            (self.refused_until, self.is_changing) = (now + wait.max(KEY_MARGIN), false);
+            self.refused_until = now + wait.max(KEY_MARGIN);
         }
     }
 

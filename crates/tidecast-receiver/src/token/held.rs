@@ -1,7 +1,7 @@
 //! The tokens that an application has given for one title, and what edges have said of each.
 
 use std::mem::discriminant;
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 
 use tidecast_wire::grace::GraceProof;
 use tidecast_wire::ids::Name;
@@ -18,7 +18,10 @@ pub(super) const KEPT: usize = 8;
 pub struct Tokens {
     held: Arc<Mutex<Vec<Held>>>,
     grace: Arc<Mutex<Grace>>,
+    trials: Arc<Mutex<Vec<Trial>>>,
 }
+
+type Trial = Weak<Mutex<Vec<Held>>>;
 
 #[derive(Default)]
 pub(crate) struct Grace {
@@ -144,6 +147,35 @@ impl Tokens {
         let mut all = self.held();
         let earlier = all.len() - 1;
         all.drain(..earlier);
+    }
+
+    /// Has a running download of these tokens show `trial`'s by its key pass, which even a full fleet answers. That
+    /// costs the download nothing if the token is bad or a stranger's. If it is good and for the same identity,
+    /// `trial` then has its expiry and platform. Dropping `trial` ends this.
+    pub fn put_on_trial(&self, trial: &Self) {
+        let mut trials = self.trials.lock().unwrap_or_else(PoisonError::into_inner);
+        trials.retain(|it| it.strong_count() > 0);
+        trials.push(Arc::downgrade(&trial.held));
+    }
+
+    /// Takes over what an edge has said of `trial`'s token, if it was accepted. Returns whether it was.
+    pub fn adopt_verdict(&self, trial: &Self) -> bool {
+        let Some(held) = trial.newest(|it| it.expires().is_some()) else { return false };
+        self.note_platform(held.mark, held.platform);
+        self.judge(held.mark, held.verdict);
+        true
+    }
+
+    pub(super) fn trials(&self) -> Vec<Self> {
+        let trials = self.trials.lock().unwrap_or_else(PoisonError::into_inner);
+        let live = trials.iter().filter_map(Weak::upgrade);
+        live.map(|held| Self { held, ..Self::default() }).collect()
+    }
+
+    /// The latest token on trial that has had no verdict.
+    pub(super) fn on_trial(&self, passed_over: Option<u64>) -> Option<Held> {
+        let is_due = |it: &Held| it.verdict == Verdict::Untried && Some(it.mark) != passed_over;
+        self.trials().iter().rev().find_map(|trial| trial.newest(is_due))
     }
 
     /// Takes in an edge's word on a token. One that it accepts replaces all that came before.

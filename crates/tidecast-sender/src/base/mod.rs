@@ -6,6 +6,8 @@ pub mod count;
 pub mod faults;
 pub mod lock;
 pub mod moment;
+pub(crate) mod pass_keys;
 pub mod places;
 pub mod tally;
 pub mod tuning;
+pub(crate) mod waiting_list;

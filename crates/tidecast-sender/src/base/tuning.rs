@@ -106,10 +106,21 @@ pub const CROWD: u64 = 2000;
 pub const CROWD_ONE_IN: u64 = 100;
 /// The keys go out over this long. The last come 5.5 s early, before their members would show passes.
 pub const KEY_SPREAD: Duration = millis(8500);
-/// A shard answers one key pass at one address this often, with bursts of up to the second.
+
+// Key passes.
+
+/// A pass is replaced once it is this many seconds old, which leaves it most of its life.
+pub const PASS_RENEWAL: u64 = 60;
+/// A shard answers one identity for one title at one address this often, with bursts of up to the second.
 pub const PASS_COST: (Duration, Duration) = (millis(250), millis(1000));
-/// Passes share so many pacers, which together allow more than a shard has time for.
-pub const PASS_PACERS: usize = 1 << 14;
+/// Holders share so many pacers, which together allow more than a shard has time for.
+pub const PASS_PACERS: usize = 1 << 16;
+/// It checks the signature of a token that came by a pass this often, which takes under half of a core.
+pub const SIGNATURE_COST: (Duration, Duration) = (Duration::from_micros(250), millis(50));
+/// A holder is counted for this long after its last request, or until its keys end if that is later.
+pub const VISIT: Duration = millis(12_000);
+/// Every holder is looked at this often.
+pub const VISIT_SWEEP: Duration = millis(1000);
 
 // Consoles that wait for a release.
 

@@ -184,6 +184,7 @@ impl ChannelSender {
                 self.shared.stats.outcome_counter().note_found(&downloads)
             }
             Item::Found { .. } => {}
+            Item::SealingKey(shared) => self.shared.pass_keys.hear(shared),
             Item::Suspect(link) => {
                 let counts = self.shared.demand().regions.last_poll_of(&link);
                 self.answers.extend(counts.into_iter().map(
@@ -289,6 +290,8 @@ impl ChannelSender {
                 unheard,
                 uptime: Some(now - *self.started.get_or_insert(now)),
             });
+            let keys = self.shared.pass_keys.tell(now, moment.catalogue);
+            items.extend(keys.into_iter().map(Item::SealingKey));
             demand_items.append(&mut self.answers);
             self.repeated = self.peers.cut_from_another();
             let links = self.links.run(moment, self.peers.is_certain());

@@ -187,6 +187,9 @@ pub enum Item {
         #[n(3)]
         missing: u32,
     },
+    /// A key that seals passes, as edges [share](tidecast_wire::key_pass::SealingKey::to_share) it.
+    #[n(40)]
+    SealingKey(#[cbor(n(0), with = "minicbor::bytes")] Vec<u8>),
 }
 
 impl Item {
@@ -205,6 +208,7 @@ impl Item {
             | Self::Found { .. }
             | Self::Repeated { .. }
             | Self::Suspect(_)
+            | Self::SealingKey(_)
             | Self::Polled { .. }
             | Self::Unreached { .. } => None,
         }

@@ -15,9 +15,11 @@ use super::regions::Regions;
 use super::sources::SourceTable;
 use crate::base::count::Count;
 use crate::base::lock::lock;
+use crate::base::pass_keys::PassKeys;
 use crate::base::places::Places;
 use crate::base::tally::Tally;
 use crate::base::tuning::{CROWD, CROWD_ONE_IN};
+use crate::base::waiting_list::WaitingList;
 use crate::links::{EdgeLoads, LinkTable, Port};
 use crate::stats::Stats;
 
@@ -28,10 +30,16 @@ pub struct SharedState {
     pub(crate) places: Places,
     /// Relays' reporting connections, and their count. They get in even when the edge is full.
     pub(crate) relay_places: (Places, Count),
+    /// The same for holders of passes, who are counted and never refused.
+    pub(crate) holder_places: Places,
+    /// What seals its passes.
+    pub pass_keys: PassKeys,
+    most_holders: AtomicU64,
     pub(crate) port: Port,
     crowd: AtomicU64,
     room_for: AtomicU64,
     demand: Mutex<Demand>,
+    waiting_list: Mutex<WaitingList>,
     fleet_view: Mutex<Arc<FleetView>>,
 }
 
@@ -117,10 +125,14 @@ impl SharedState {
             limits,
             places,
             relay_places,
+            holder_places: Places::default(),
+            pass_keys: PassKeys::default(),
+            most_holders: u64::MAX.into(),
             port,
             crowd: CROWD.into(),
             room_for: u64::MAX.into(),
             demand,
+            waiting_list: Mutex::default(),
             fleet_view: Arc::new(fleet_view).into(),
         })
     }
@@ -132,6 +144,15 @@ impl SharedState {
 
     pub(crate) fn most_connections(&self) -> u64 {
         self.limits.connections.min(self.room_for.load(Relaxed))
+    }
+
+    /// Says for how many holders of passes it has room. Any more are answered all the same, and not counted.
+    pub fn set_room_for_holders(&self, holders: u64) {
+        self.most_holders.store(holders, Relaxed);
+    }
+
+    pub(crate) fn most_holders(&self) -> u64 {
+        self.most_holders.load(Relaxed)
     }
 
     /// Says what the edge's port carries. Its unicast then takes only what its channels leave.
@@ -164,6 +185,10 @@ impl SharedState {
 
     pub(crate) fn demand(&self) -> MutexGuard<'_, Demand> {
         lock(&self.demand)
+    }
+
+    pub(crate) fn waiting_list(&self) -> MutexGuard<'_, WaitingList> {
+        lock(&self.waiting_list)
     }
 
     pub(crate) fn fleet_view(&self) -> Arc<FleetView> {

@@ -107,6 +107,7 @@ impl TitleState {
             | Item::Found { .. }
             | Item::Repeated { .. }
             | Item::Suspect(_)
+            | Item::SealingKey(_)
             | Item::Polled { .. }
             | Item::Unreached { .. } => {}
         }

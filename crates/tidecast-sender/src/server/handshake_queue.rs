@@ -7,10 +7,9 @@ use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use tidecast_quic::Availability;
 use tidecast_wire::time::Time;
 
-use super::waiting_list::{TURN, WaitingList};
+use crate::base::waiting_list::TURN;
 
 /// Handshakes that begin in a turn that has emptied the socket. Their later packets fill most of one read.
 const AT_ONCE: usize = 8;
@@ -33,7 +32,6 @@ pub(super) struct HandshakeQueue {
     begun: usize,
     /// The usual time between two that have waited, and when the last had its turn.
     pace: (Duration, Time),
-    turned_away: WaitingList,
 }
 
 impl HandshakeQueue {
@@ -69,11 +67,12 @@ impl HandshakeQueue {
         Some(next)
     }
 
-    /// The answer to a probe, if enough are waiting. The crowd comes back twice as fast as it is let
-    /// in, since many will have found another edge.
-    pub fn turn_away(&mut self, now: Time) -> Option<Availability> {
-        (self.wait() > LONGEST_WAIT / 2)
-            .then(|| self.turned_away.turn_away(now, TURN.min(self.pace.0 / 2)))
+    /// The time between turns for consoles that ask now, if too many are waiting for this one to join them. One that
+    /// has data leaves most of the queue to those with none. The crowd comes back twice as fast as it is let in,
+    /// since many will have found another edge.
+    pub fn gap_if_full(&self, has_data: bool) -> Option<Duration> {
+        let longest = if has_data { LONGEST_WAIT / 10 } else { LONGEST_WAIT / 2 };
+        (self.wait() > longest).then(|| TURN.min(self.pace.0 / 2))
     }
 
     fn wait(&self) -> Duration {
@@ -109,7 +108,7 @@ mod tests {
             stale += std::iter::from_fn(|| queue.pop_stale(now)).count();
             begun += std::iter::from_fn(|| queue.pop(now, has_backlog)).count();
         }
-        assert!(queue.turn_away(Time(turn * 1000)).is_some());
+        assert!(queue.gap_if_full(false).is_some());
         (begun, stale)
     }
 

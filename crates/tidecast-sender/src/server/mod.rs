@@ -4,7 +4,6 @@ mod connection_table;
 mod handshake_queue;
 mod host;
 mod shard;
-mod waiting_list;
 
 pub use host::{Activity, Host};
 pub use shard::{Server, ServerConfig};

@@ -7,10 +7,11 @@ use std::time::Duration;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use tidecast_quic::{
-    Arrival, Availability, ConnectionEvent, Endpoint, Incoming, PROBE, Transmit, is_from_newcomer,
+    Arrival, Availability, ConnectionEvent, Endpoint, Incoming, PROBE, Probe, Transmit,
+    is_from_newcomer,
 };
-use tidecast_wire::key_pass::{self, KeyRequest};
-use tidecast_wire::message::{Message, Notice, Request, ToConsole};
+use tidecast_wire::key_pass;
+use tidecast_wire::message::{Message, Request};
 use tidecast_wire::pacer::Pacer;
 use tidecast_wire::refusal::Refusal;
 use tidecast_wire::time::Time;
@@ -18,12 +19,12 @@ use tidecast_wire::time::Time;
 use super::connection_table::{ConnectionTable, Entry};
 use super::handshake_queue::HandshakeQueue;
 use super::host::{Activity, Host, Hosted};
-use super::waiting_list::{TURN, WaitingList};
 use crate::base::blocks::Blocks;
 use crate::base::moment::Moment;
 use crate::base::tuning::BURST;
+use crate::base::waiting_list::TURN;
 use crate::channels::shared::SharedState;
-use crate::sessions::{Service, SessionId, SessionTable, Strain, in_service};
+use crate::sessions::{PassAnswer, Service, SessionId, SessionTable, Strain, in_service};
 
 /// Past this many handshakes under way, a console must first prove its address.
 const RETRY_PAST: usize = 1024;
@@ -35,8 +36,11 @@ const HANDSHAKE_BYTES: usize = 1200;
 /// this often, with bursts of up to the second. The others' consoles learn why from their probes.
 const BARE_REFUSAL_COST: (Duration, Duration) =
     (Duration::from_millis(1), Duration::from_millis(250));
-/// The most key passes that wait for the next turn, which is as many datagrams as a turn reads.
+/// The most key passes that wait for the next turn, which is as many datagrams as a turn reads, and the most probes.
 const MAX_PASSES: usize = 1024;
+/// A handshake from a relay's address is taken this often however busy the shard is, with bursts of up to the
+/// second. Without its lease a relay serves nobody.
+const RELAY_COST: (Duration, Duration) = (Duration::from_millis(5), Duration::from_millis(500));
 
 /// What sets one [`Server`] of an edge apart.
 pub struct ServerConfig {
@@ -66,14 +70,26 @@ pub struct Server<S = SessionTable> {
     handshakes: usize,
     refusals: Pacer,
     bare_refusals: Pacer,
+    relays: Pacer,
     newcomers: HandshakeQueue,
     /// Handshakes that have begun since that was last asked.
     accepted: u32,
-    waiting_list: WaitingList,
+    shard: usize,
     passes: Vec<(SocketAddr, Vec<u8>)>,
+    /// These wait for the next turn too, since a thread that was paused knows nothing of its fleet until then. Each
+    /// says whether there was time to read it.
+    probes: Vec<(SocketAddr, Probe, bool)>,
     /// When the last datagram arrived, and whether later ones are waiting to be read.
     last_arrival: Time,
     has_backlog: bool,
+}
+
+/// Whether a shard has time for a handshake.
+#[derive(Clone, Copy)]
+enum Welcome {
+    Always,
+    IfRoom,
+    Never,
 }
 
 impl Server {
@@ -102,10 +118,12 @@ impl<S: Service> Server<S> {
             handshakes: 0,
             refusals: Pacer::default(),
             bare_refusals: Pacer::default(),
+            relays: Pacer::default(),
             newcomers: HandshakeQueue::default(),
             accepted: 0,
-            waiting_list: WaitingList::default(),
+            shard,
             passes: Vec::new(),
+            probes: Vec::new(),
             last_arrival: Time::default(),
             has_backlog: false,
         }
@@ -147,11 +165,14 @@ impl<S: Service> Server<S> {
         if is_from_newcomer(datagram) && !self.sessions.hear_newcomer(arrived) {
             return self.shared.stats.dropped_datagrams.add(1);
         }
-        if !is_from_newcomer(datagram)
-            || datagram.len() < HANDSHAKE_BYTES
-            || self.newcomers.lets_pass(self.has_backlog)
+        if !is_from_newcomer(datagram) || datagram.len() < HANDSHAKE_BYTES {
+            self.route(arrived, (from, datagram), Welcome::IfRoom, host);
+        } else if self.sessions.is_relay(from.ip())
+            && self.relays.try_spend(arrived, RELAY_COST.0, RELAY_COST.1)
         {
-            self.route(arrived, (from, datagram), true, host);
+            self.route(arrived, (from, datagram), Welcome::Always, host);
+        } else if self.newcomers.lets_pass(self.has_backlog) {
+            self.route(arrived, (from, datagram), Welcome::IfRoom, host);
         } else if self.sessions.is_strained() || !self.newcomers.push(arrived, from, datagram) {
             self.turn_away(arrived, (from, datagram), host);
         }
@@ -173,9 +194,7 @@ impl<S: Service> Server<S> {
         match self.endpoint.handle(arrived, from, datagram) {
             Arrival::ForConnection(handle, _) => self.sessions.note_flood(arrived, handle.0),
             Arrival::Incoming(incoming) => self.endpoint.refuse(*incoming),
-            Arrival::Probe => {
-                self.endpoint.answer_probe(from, self.waiting_list.turn_away(arrived, TURN))
-            }
+            Arrival::Probe(probe) => _ = self.take_probe(from, probe, false),
             Arrival::ProbeAnswer(_) | Arrival::Dropped => {}
         }
     }
@@ -197,14 +216,14 @@ impl<S: Service> Server<S> {
         }
         while let Some((arrived, from, datagram)) = self.newcomers.pop(moment.now, self.has_backlog)
         {
-            self.route(arrived, (from, &datagram), true, host);
+            self.route(arrived, (from, &datagram), Welcome::IfRoom, host);
         }
         for (from, datagram) in std::mem::take(&mut self.passes) {
-            match self.answer_pass(moment, (from, &datagram), blocks, host) {
-                Some(has_key) => self.shared.stats.keys_by_pass.add(has_key.into()),
-                // A console that is looking for an edge shows its pass in place of a probe.
-                None => self.route(moment.now, (from, PROBE), true, host),
-            }
+            self.answer_pass(moment, (from, &datagram), blocks, host);
+        }
+        for (from, probe, is_fresh) in std::mem::take(&mut self.probes) {
+            let availability = self.availability(moment, (from, probe, is_fresh), host);
+            self.endpoint.answer_probe(from, availability);
         }
         while let Some(session_id) = self.connections.pop_unread() {
             if !self.read(moment, session_id, blocks, host) {
@@ -241,8 +260,9 @@ impl<S: Service> Server<S> {
 
     /// When [`Self::handle_timeout`] is due if nothing arrives first.
     pub fn poll_timeout(&self) -> Time {
-        let unread =
-            (self.connections.has_unread() || !self.newcomers.is_empty()).then(Time::default);
+        let has_asked = !(self.probes.is_empty() && self.passes.is_empty());
+        let unread = (self.connections.has_unread() || self.has_newcomers() || has_asked)
+            .then(Time::default);
         [unread, self.connections.next_timer()]
             .into_iter()
             .flatten()
@@ -266,17 +286,17 @@ impl<S: Service> Server<S> {
 
     fn turn_away(&mut self, now: Time, datagram: (SocketAddr, &[u8]), host: &mut dyn Host) {
         match self.bare_refusals.try_spend(now, BARE_REFUSAL_COST.0, BARE_REFUSAL_COST.1) {
-            true => self.route(now, datagram, false, host),
+            true => self.route(now, datagram, Welcome::Never, host),
             false => self.shared.stats.dropped_datagrams.add(1),
         }
     }
 
-    /// Passes a datagram to QUIC. A handshake is refused unless the shard `has_time` for it.
+    /// Passes a datagram to QUIC.
     fn route(
         &mut self,
         arrived: Time,
         (from, datagram): (SocketAddr, &[u8]),
-        has_time: bool,
+        welcome: Welcome,
         host: &mut dyn Host,
     ) {
         let used = match self.endpoint.handle(arrived, from, datagram) {
@@ -289,20 +309,39 @@ impl<S: Service> Server<S> {
                 };
                 entry.map(deliver).is_some()
             }
-            Arrival::Incoming(incoming) => self.answer(arrived, *incoming, has_time, host),
-            Arrival::Probe => {
-                let availability = match self.sessions.availability(arrived, from.ip()) {
-                    Availability::Full(_) => self.waiting_list.turn_away(arrived, TURN),
-                    open => self.newcomers.turn_away(arrived).unwrap_or(open),
-                };
-                self.endpoint.answer_probe(from, availability);
-                true
-            }
+            Arrival::Incoming(incoming) => self.answer(arrived, *incoming, welcome, host),
+            Arrival::Probe(probe) => self.take_probe(from, probe, true),
             Arrival::ProbeAnswer(_) | Arrival::Dropped => false,
         };
         if !used {
             self.shared.stats.dropped_datagrams.add(1);
         }
+    }
+
+    /// Returns whether there was room for it.
+    fn take_probe(&mut self, from: SocketAddr, probe: Probe, is_fresh: bool) -> bool {
+        let has_room = self.probes.len() < 2 * MAX_PASSES;
+        self.probes.extend(has_room.then_some((from, probe, is_fresh)));
+        has_room
+    }
+
+    fn availability(
+        &mut self,
+        moment: Moment<'_>,
+        (from, probe, is_fresh): (SocketAddr, Probe, bool),
+        host: &mut dyn Host,
+    ) -> Availability {
+        let Self { connections: table, sessions, control_bytes, .. } = self;
+        let hosted = Hosted { table, host, control_bytes };
+        let said = sessions.availability(moment, (from.ip(), probe), &hosted);
+        if said.outage().is_some() {
+            return said;
+        }
+        let mut waiting_list = self.shared.waiting_list();
+        let is_outranked = waiting_list.ahead_of(moment.now, probe) >= sessions.free_places();
+        let is_full = matches!(said, Availability::Full(_)) || is_outranked || !is_fresh;
+        let gap = is_full.then_some(TURN).or_else(|| self.newcomers.gap_if_full(probe.has_data));
+        gap.map_or(said, |gap| waiting_list.turn_away(moment.now, probe, self.shard, gap))
     }
 
     fn take_pass(&mut self, from: SocketAddr, datagram: &[u8]) {
@@ -315,32 +354,28 @@ impl<S: Service> Server<S> {
         }
     }
 
-    /// Returns whether the answer had a key, if there was one.
     fn answer_pass(
         &mut self,
         moment: Moment<'_>,
         (from, datagram): (SocketAddr, &[u8]),
         blocks: &mut dyn Blocks,
         host: &mut dyn Host,
-    ) -> Option<bool> {
-        let request = KeyRequest::open(datagram, moment.catalogue)?;
+    ) {
         let Self { connections: table, sessions, control_bytes, .. } = self;
-        let answer = sessions.answer_pass(
-            moment,
-            (from.ip(), &request),
-            blocks,
-            &Hosted { table, host, control_bytes },
-        )?;
-        let has_key = answer.is_ok() && request.ask.hashes_from.is_none();
-        let messages = answer.unwrap_or_else(|reason| {
-            let (retry_after, edges, mut message) = Default::default();
-            ToConsole::Own(Notice::Refused { reason, retry_after, edges }).encode(&mut message);
-            message
-        });
-        self.endpoint.send_bare(from, request.reply.seal(&messages)?);
-        host.observe_answer(from, &messages);
-        *control_bytes += messages.len();
-        Some(has_key)
+        let hosted = Hosted { table, host, control_bytes };
+        match sessions.answer_pass(moment, (from.ip(), datagram), blocks, &hosted) {
+            PassAnswer::Sealed { datagram, messages } => {
+                self.endpoint.send_bare(from, datagram);
+                host.observe_answer(from, &messages);
+                *control_bytes += messages.len();
+            }
+            // A console that is looking for an edge shows its pass in place of a probe.
+            PassAnswer::AsProbe => {
+                let said = key_pass::probe_in_request(datagram).expect("it is a request");
+                self.take_probe(from, Probe::from_bytes(said), true);
+            }
+            PassAnswer::None => {}
+        }
     }
 
     /// Answers every console, since one that is ignored waits in silence. Returns false if its
@@ -349,13 +384,18 @@ impl<S: Service> Server<S> {
         &mut self,
         now: Time,
         incoming: Incoming,
-        has_time: bool,
+        welcome: Welcome,
         host: &mut dyn Host,
     ) -> bool {
         // A refusal with a reason takes a whole handshake, so most are bare.
-        let too_costly = !has_time
-            || self.sessions.is_strained()
-            || (self.sessions.is_full() && !self.refusals.try_spend(now, TURN, BURST));
+        let too_costly = match welcome {
+            Welcome::Always => false,
+            Welcome::IfRoom if self.sessions.is_strained() => true,
+            Welcome::IfRoom => {
+                self.sessions.refuses_all() && !self.refusals.try_spend(now, TURN, BURST)
+            }
+            Welcome::Never => true,
+        };
         let is_busy = too_costly || self.handshakes >= MAX_HANDSHAKES;
         if !is_busy && self.handshakes >= RETRY_PAST && !incoming.remote_address_validated() {
             self.endpoint.retry(incoming);

@@ -2,6 +2,7 @@
 
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
+use tidecast_wire::time::Time;
 
 use tidecast_wire::catalogue::Title;
 use tidecast_wire::refusal::Refusal;
@@ -64,4 +65,13 @@ pub(super) fn released(title: &Title, identity: &Identity, wall_clock: u64) -> R
 /// The edges' addresses in a console's family.
 pub(super) fn edges(Moment { catalogue, .. }: Moment<'_>, console: IpAddr) -> Vec<SocketAddr> {
     catalogue.edges_on(catalogue.stack_of(console)).values().copied().collect()
+}
+
+pub fn afford_handshake(fleet_view: &FleetView, now: Time, address: IpAddr) -> bool {
+    let (links, address) = (&fleet_view.links, address.to_canonical());
+    let has_room = links.has_room_for_handshake(now, address);
+    if has_room {
+        links.charge_handshake(now, address);
+    }
+    has_room
 }

@@ -11,13 +11,11 @@ use std::time::Duration;
 use tidecast_wire::catalogue::{Epoch, KEY_LEAD, LayerIndex, MAX_CHANNELS, Stack, Title};
 use tidecast_wire::frame::{self, ChannelState, Frame};
 use tidecast_wire::ids::{ChannelId, ChannelIndex, Name};
-use tidecast_wire::key_pass::{KeyPass, Seat};
 use tidecast_wire::message::{Notice, ToConsole};
 use tidecast_wire::processor::prefetch;
-use tidecast_wire::time::Time;
+use tidecast_wire::time::{FleetTime, Time};
 
 use super::connections::Tell;
-use super::identity::Identity;
 use super::keyring::Keyring;
 use crate::base::moment::Moment;
 use crate::channels::reach::SilentSenders;
@@ -37,6 +35,8 @@ pub(super) struct Grants {
     confirmed: u64,
     silent_senders: SilentSenders,
     ballot: Ballot,
+    /// Whether it has only a pass, and so is not one of the edge's limited members.
+    is_by_pass: bool,
 }
 
 struct Grant {
@@ -50,9 +50,9 @@ struct Grant {
 }
 
 impl Grants {
-    pub fn new(keyring: Arc<Keyring>) -> Self {
+    pub fn new(keyring: Arc<Keyring>, is_by_pass: bool) -> Self {
         let (channels, limit, keyed, confirmed, silent_senders, ballot) = Default::default();
-        Self { keyring, channels, limit, keyed, confirmed, silent_senders, ballot }
+        Self { keyring, channels, limit, keyed, confirmed, silent_senders, ballot, is_by_pass }
     }
 
     pub fn title(&self) -> &Title {
@@ -62,6 +62,10 @@ impl Grants {
     /// Whether it holds each channel.
     pub fn channels(&self) -> [bool; MAX_CHANNELS] {
         std::array::from_fn(|at| self.held().any(|grant| usize::from(grant.channel) == at))
+    }
+
+    pub fn holds(&self, channel: ChannelIndex) -> bool {
+        self.held().any(|grant| grant.channel == channel)
     }
 
     pub fn is_member(&self) -> bool {
@@ -102,13 +106,7 @@ impl Grants {
         }
         // A console forgets a channel that it leaves, so each grant announces it.
         self.keyring.announce(channel, sources, tell);
-        let known = self.channels.iter().position(|grant| grant.channel == channel);
-        let place = known.unwrap_or_else(|| {
-            let (id, sources) = (self.keyring.channel_id(channel), sources.clone());
-            self.channels.reserve_exact(1);
-            self.channels.push(Grant { channel, id, layers: None, sources, state_sequence: 0 });
-            self.channels.len() - 1
-        });
+        let place = self.place_of(channel);
         let grant = &mut self.channels[place];
         grant.sources = sources.clone();
         grant.set_layers(grant.layers.or(Some(0)), self.keyring.title(), shared);
@@ -144,21 +142,38 @@ impl Grants {
         self.keyed > before
     }
 
-    /// Follows the keys that a member has just been sent with a pass for the next.
-    pub fn give_pass(
-        &self,
-        (identity, stack, opening): (&Identity, Stack, Opening),
+    /// Counts the holder of a pass on one channel, or on none. Call [`Self::allow`] next.
+    pub fn hold_only(&mut self, channel: Option<ChannelIndex>, shared: &SharedState) {
+        channel.inspect(|channel| _ = self.place_of(*channel));
+        for grant in &mut self.channels {
+            let layers = (channel == Some(grant.channel)).then(|| grant.layers.unwrap_or(0));
+            grant.set_layers(layers, self.keyring.title(), shared);
+        }
+    }
+
+    /// Sends a holder its channel's sources and the key after the one that it `has`. With none, it gets what a new
+    /// member would. Returns when the last key ends, if there is any.
+    pub fn give_by_pass(
+        &mut self,
+        (channel, sources): (ChannelIndex, &[IpAddr]),
+        has: Option<u64>,
         moment: Moment<'_>,
         tell: Tell<'_>,
-    ) {
-        let epoch = current_and_coming(moment).find(|it| it.sequence == self.keyed);
-        let open_layers = opening.into_iter().take(self.title().plan.channels.len()).collect();
-        let seat = Seat { open_layers, is_added_ipv6: stack == Stack::AddedIpv6 };
-        if let Some((terms, epoch)) = identity.terms(seat, self.keyed).zip(epoch)
-            && self.is_member()
-        {
-            tell(ToConsole::Own(Notice::KeyPass(KeyPass::new(&terms, epoch))));
+    ) -> Option<FleetTime> {
+        match has {
+            Some(_) => tell_sources(channel, sources, tell),
+            None => self.keyring.announce(channel, sources, tell),
         }
+        let lacked = current_and_coming(moment).filter(|epoch| Some(epoch.sequence) > has);
+        let mut end = None;
+        for epoch in lacked.take(if has.is_some() { 1 } else { usize::MAX }) {
+            self.open_epoch(epoch, tell);
+            self.keyring.send_key(channel, epoch, tell);
+            end = Some(epoch.end);
+        }
+        // Nothing goes unasked, so no key of its is late.
+        self.confirmed = u64::MAX;
+        end
     }
 
     pub fn note_confirmed(&mut self, sequence: u64, moment: Moment<'_>, shared: &SharedState) {
@@ -270,10 +285,20 @@ impl Grants {
         self.channels.iter().filter(|grant| grant.layers.is_some())
     }
 
+    fn place_of(&mut self, channel: ChannelIndex) -> usize {
+        let known = self.channels.iter().position(|grant| grant.channel == channel);
+        known.unwrap_or_else(|| {
+            let (id, sources) = (self.keyring.channel_id(channel), Arc::default());
+            self.channels.reserve_exact(1);
+            self.channels.push(Grant { channel, id, layers: None, sources, state_sequence: 0 });
+            self.channels.len() - 1
+        })
+    }
+
     fn release(&mut self, place: usize, shared: &SharedState) {
         let was_member = self.is_member();
         self.channels[place].set_layers(None, self.keyring.title(), shared);
-        if was_member && !self.is_member() {
+        if was_member && !self.is_member() && !self.is_by_pass {
             shared.stats.members.give_one_back();
         }
     }
@@ -300,7 +325,7 @@ impl Grant {
     }
 }
 
-pub(super) fn tell_sources(channel: ChannelIndex, sources: &[IpAddr], tell: Tell<'_>) {
+fn tell_sources(channel: ChannelIndex, sources: &[IpAddr], tell: Tell<'_>) {
     if let [sender, ref standbys @ ..] = *sources {
         tell(ToConsole::Own(Notice::Sources { channel, sender, standbys: standbys.into() }));
     }

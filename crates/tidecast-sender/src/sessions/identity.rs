@@ -8,7 +8,7 @@ use std::time::Duration;
 use tidecast_wire::catalogue::{Catalogue, Title};
 use tidecast_wire::grace::GraceProof;
 use tidecast_wire::ids::{ConsoleId, Name};
-use tidecast_wire::key_pass::{Seat, Terms};
+use tidecast_wire::key_pass::{Terms, title_mark};
 use tidecast_wire::message::{Notice, ToConsole};
 use tidecast_wire::network_map::Relay;
 use tidecast_wire::pacer::Pacer;
@@ -45,6 +45,8 @@ pub(super) struct Identity {
     pub only_looks: bool,
     /// Whether it has asked for the proof of its grace with the offer.
     pub wants_proof: bool,
+    /// Whether it has shown a key pass, and has no connection.
+    pub is_by_pass: bool,
     /// The part by which its hello named the build that it has.
     installed: Option<Box<Name>>,
     voucher: Voucher,
@@ -122,6 +124,7 @@ impl Identity {
             knows_runs: false,
             only_looks: false,
             wants_proof: false,
+            is_by_pass: false,
             installed: None,
             voucher,
             expires,
@@ -150,10 +153,11 @@ impl Identity {
             name,
             branch,
             cover: terms.branch.clone().map(|it| vec![it].into()),
-            max_channels: DEFAULT_MAX_CHANNELS,
+            max_channels: terms.max_channels,
             knows_runs: true,
             only_looks: false,
             wants_proof: false,
+            is_by_pass: true,
             installed: None,
             voucher,
             expires: lapses,
@@ -164,13 +168,30 @@ impl Identity {
         })
     }
 
-    /// The terms of its key pass. Relays and publishers get none, as they are too few to crowd an edge.
-    pub fn terms(&self, seat: Seat, since: u64) -> Option<Terms> {
+    /// The identity that the holder of a pass has by another token, and whether that is the same.
+    pub fn of_renewal(
+        token: &str,
+        terms: &Terms,
+        catalogue: &Catalogue,
+        connections: &dyn Connections,
+    ) -> Result<Option<Self>, Refusal> {
+        let renewed = Self::accept((token, terms.name.clone(), None), catalogue, connections)?;
+        let is_same = renewed.console == terms.console && !renewed.is_early();
+        Ok(is_same.then_some(Self { max_channels: terms.max_channels, has_begun: true, ..renewed }))
+    }
+
+    /// The terms of its key pass, once its download has begun. Relays and publishers get none, as they are too few
+    /// to crowd an edge.
+    pub fn terms(&self, title: &Title) -> Option<Terms> {
+        if !self.has_begun || self.only_looks {
+            return None;
+        }
         let Voucher::TokenKey(key, then) = &self.voucher else { return None };
         let token_key = (*key, TokenKey::settings(then.as_ref().and_then(|keys| keys.get(key))));
         let (console, name) = (self.console.clone(), self.name.clone());
         let branch = self.cover.as_ref().and_then(|branches| branches.first().cloned());
-        Some(Terms { console, name, token_key, lapses: self.lapses(), seat, since, branch })
+        let (title, lapses, max_channels) = (title_mark(title), self.lapses(), self.max_channels);
+        Some(Terms { console, name, title, token_key, lapses, max_channels, branch })
     }
 
     /// Notes how many channels its hello says that it can follow, and what it wants.
@@ -256,18 +277,18 @@ impl Identity {
 
     /// Tells the console that `token`, which it has just shown, is good, and for how long.
     pub fn confirm(&self, token: &str, session_id: SessionId, connections: &mut dyn Connections) {
-        let left =
-            Duration::from_secs(self.expires.saturating_sub(connections.time_of_day().latest));
+        let accepted = self.acceptance(token, connections.time_of_day());
+        connections.tell(session_id, &ToConsole::Own(accepted));
+    }
+
+    /// The notice that says so.
+    pub fn acceptance(&self, token: &str, time: TimeOfDay) -> Notice {
+        let left = Duration::from_secs(self.expires.saturating_sub(time.latest));
         let platform = match &self.voucher {
             Voucher::TokenKey(key, Some(keys)) => keys.get(key).and_then(|it| it.platform.clone()),
             _ => None,
         };
-        let accepted = Notice::TokenAccepted {
-            mark: token_mark(token),
-            left: left.min(LONGEST_LIFE),
-            platform,
-        };
-        connections.tell(session_id, &ToConsole::Own(accepted));
+        Notice::TokenAccepted { mark: token_mark(token), left: left.min(LONGEST_LIFE), platform }
     }
 
     /// The console has acted on its offer, which one that waits or only looks a title up never does.

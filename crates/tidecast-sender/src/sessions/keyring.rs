@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::net::IpAddr;
 use std::sync::{Arc, Mutex};
+use tidecast_wire::title_id::TitleId;
 
 use tidecast_wire::catalogue::{EPOCH_LEAD, EPOCH_LENGTH, Epoch, LayerIndex, Title};
 use tidecast_wire::frame::{self, Frame};
@@ -74,4 +75,10 @@ impl Keyring {
             secret: descriptor.secret(epoch),
         })));
     }
+}
+
+pub type Keyrings = BTreeMap<TitleId, Arc<Keyring>>;
+
+pub fn keyring<'a>(keyrings: &'a mut Keyrings, title: &Arc<Title>) -> &'a Arc<Keyring> {
+    keyrings.entry(title.id()).or_insert_with(|| Keyring::new(title).into())
 }

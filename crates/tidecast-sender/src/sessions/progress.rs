@@ -67,21 +67,14 @@ impl Progress {
     ) -> Bytes {
         self.has_ever_found_line |= new.path.has_found_line;
         let elapsed = now - std::mem::replace(&mut self.at, now);
-        let since = |channel_packets, unicast_bytes| {
-            let packets = new.channel_packets.saturating_sub(channel_packets);
-            let by_channels = packets.saturating_mul(layout.symbol_size() as u64);
-            (by_channels, new.unicast_bytes.saturating_sub(unicast_bytes))
-        };
         // Totals that go back to an earlier connection show no rate.
         let is_first_stay = self.earlier.is_none()
             && Duration::from_millis(new.elapsed_ms) < elapsed + PROMPT_REPORTS;
         let Some(old) = self.latest.replace(new).or(is_first_stay.then(Measurements::default))
         else {
-            let uncounted = |it: Reported| since(it.channel_packets, it.unicast_bytes);
-            // A console of 0.6 names only its last report that was acknowledged, and a later one may be counted.
-            return self.earlier.filter(|it| it.is_latest).map(uncounted).unwrap_or_default();
+            return self.since_earlier(layout);
         };
-        let (by_channels, by_unicast) = since(old.channel_packets, old.unicast_bytes);
+        let (by_channels, by_unicast) = self.since(old.channel_packets, old.unicast_bytes, layout);
         let bits = 8.0 * (by_channels as f64 + by_unicast as f64);
         self.rate_bps = (bits / elapsed.max(PROMPT_REPORTS).as_secs_f64()) as u64;
         self.unicast_bps = (self.rate_bps as f64 * 8.0 * by_unicast as f64 / bits.max(1.0)) as u64;
@@ -98,6 +91,22 @@ impl Progress {
             _ => Reception::Channels,
         };
         (by_channels, by_unicast)
+    }
+
+    /// The bytes in its latest report that its earlier edges were not told of.
+    pub fn since_earlier(&self, layout: &Layout) -> Bytes {
+        // A console of 0.6 names only its last report that was acknowledged, and a later one may be counted.
+        let earlier = self.earlier.filter(|it| it.is_latest);
+        earlier
+            .map(|it| self.since(it.channel_packets, it.unicast_bytes, layout))
+            .unwrap_or_default()
+    }
+
+    fn since(&self, channel_packets: u64, unicast_bytes: u64, layout: &Layout) -> Bytes {
+        let (latest, _) = self.latest();
+        let packets = latest.channel_packets.saturating_sub(channel_packets);
+        let by_channels = packets.saturating_mul(layout.symbol_size() as u64);
+        (by_channels, latest.unicast_bytes.saturating_sub(unicast_bytes))
     }
 
     /// What its earlier edges were told, if its next report is its first since it left them.

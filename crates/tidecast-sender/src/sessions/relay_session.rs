@@ -142,6 +142,8 @@ pub(super) struct NearRelays {
     share_bps: Option<u64>,
     /// Whether it has said that it could use channels instead.
     pub is_by_choice: bool,
+    /// Whether its last request for tickets has had no answer.
+    pub are_owed: bool,
 }
 
 impl NearRelays {

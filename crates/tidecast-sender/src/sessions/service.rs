@@ -2,13 +2,13 @@
 
 use std::net::IpAddr;
 
-use tidecast_quic::Availability;
-use tidecast_wire::key_pass::KeyRequest;
+use tidecast_quic::{Availability, Probe};
 use tidecast_wire::message::ToEdge;
 use tidecast_wire::refusal::Refusal;
 use tidecast_wire::time::Time;
 
 use super::connections::{Connections, SessionId};
+use super::pass_holders::PassAnswer;
 use super::strain::Strain;
 use super::table::SessionTable;
 use crate::base::blocks::Blocks;
@@ -21,9 +21,13 @@ pub trait Service {
     fn set_backlog(&mut self, _has_backlog: bool) {}
     fn note_flood(&mut self, _arrived: Time, _session_id: SessionId) {}
     fn prefetch(&self, _session_id: SessionId) {}
-    fn availability(&self, now: Time, address: IpAddr) -> Availability;
+    fn availability(&self, _: Moment<'_>, _: (IpAddr, Probe), _: &dyn Connections) -> Availability;
     fn is_strained(&self) -> bool;
-    fn is_full(&self) -> bool;
+    fn free_places(&self) -> u64;
+    fn refuses_all(&self) -> bool;
+    fn is_relay(&self, _address: IpAddr) -> bool {
+        false
+    }
     /// Whether to spend any time on a datagram from a console that has no connection.
     fn hear_newcomer(&mut self, _now: Time) -> bool {
         true
@@ -34,11 +38,11 @@ pub trait Service {
     fn answer_pass(
         &mut self,
         _: Moment<'_>,
-        _: (IpAddr, &KeyRequest),
+        _: (IpAddr, &[u8]),
         _: &mut dyn Blocks,
         _: &dyn Connections,
-    ) -> Option<Result<Vec<u8>, Refusal>> {
-        None
+    ) -> PassAnswer {
+        PassAnswer::AsProbe
     }
     fn connect(&mut self, now: Time, session_id: SessionId);
     fn disconnect(&mut self, session_id: SessionId);
@@ -82,16 +86,29 @@ impl Service for SessionTable {
         self.prefetch(session_id);
     }
 
-    fn availability(&self, now: Time, address: IpAddr) -> Availability {
-        self.availability(now, address)
+    fn availability(
+        &self,
+        moment: Moment<'_>,
+        asker: (IpAddr, Probe),
+        connections: &dyn Connections,
+    ) -> Availability {
+        self.availability(moment, asker, connections)
     }
 
     fn is_strained(&self) -> bool {
         self.is_strained()
     }
 
-    fn is_full(&self) -> bool {
-        self.is_full()
+    fn free_places(&self) -> u64 {
+        self.free_places()
+    }
+
+    fn refuses_all(&self) -> bool {
+        self.refuses_all()
+    }
+
+    fn is_relay(&self, address: IpAddr) -> bool {
+        self.is_relay(address)
     }
 
     fn afford_handshake(&self, now: Time, address: IpAddr) -> bool {
@@ -101,10 +118,10 @@ impl Service for SessionTable {
     fn answer_pass(
         &mut self,
         moment: Moment<'_>,
-        request: (IpAddr, &KeyRequest),
+        request: (IpAddr, &[u8]),
         blocks: &mut dyn Blocks,
         connections: &dyn Connections,
-    ) -> Option<Result<Vec<u8>, Refusal>> {
+    ) -> PassAnswer {
         self.answer_pass(moment, request, blocks, connections)
     }
 

@@ -1,6 +1,7 @@
 //! One admitted console: its requests, and the limits on them.
 
 mod outcome;
+mod passes;
 mod requests;
 mod status;
 mod unicast;
@@ -11,15 +12,17 @@ use std::time::Duration;
 
 use tidecast_wire::catalogue::{KEY_LEAD, Stack};
 use tidecast_wire::crowding::LinkAdvice;
+use tidecast_wire::key_pass::SealingKey;
 use tidecast_wire::message::{Notice, Offer, PROMPT_REPORTS, TOO_LONG, ToConsole};
 use tidecast_wire::pacer::Pacer;
 use tidecast_wire::processor::prefetch;
 use tidecast_wire::product::Lineage;
 use tidecast_wire::refusal::Refusal;
+use tidecast_wire::relay::RelayNotice;
 use tidecast_wire::time::{Time, TimeOfDay};
 use twox_hash::XxHash3_64;
 
-use super::admission::{edges, released, standing};
+use super::admission::{edges, keeps_members, released, standing};
 use super::connections::Tell;
 use super::fetches::Fetches;
 use super::grants::Grants;
@@ -70,6 +73,8 @@ pub(super) struct Session {
     /// When it was invited to another edge.
     invited: Option<Time>,
     joins: Pacer,
+    /// The ID of the key that sealed its last pass, and the second in which that was.
+    pass: Option<([u8; 4], u64)>,
 }
 
 /// What a session acts on, besides its own state.
@@ -79,6 +84,9 @@ pub(super) struct Context<'a> {
     pub shared: &'a SharedState,
     pub fleet_view: &'a FleetView,
     pub strain: Strain,
+    pub time: TimeOfDay,
+    /// There are none while the edge is out of service.
+    pub sealing_keys: &'a [SealingKey],
 }
 
 /// Tells a console that has waited too long when to ask again. A starved crowd asks ever less.
@@ -119,6 +127,7 @@ impl Session {
             Counted::downloading(&shared.stats.census, &identity.name, attachment.link_name())
                 .into()
         });
+        let grants = Grants::new(keyring.clone(), identity.is_by_pass);
         let mut session = Self {
             home: Branch::named(identity.console.as_str()),
             lot,
@@ -133,7 +142,7 @@ impl Session {
             progress,
             attachment,
             counted,
-            grants: Grants::new(keyring),
+            grants,
             slot: (key_lead, false),
             relays: NearRelays::default(),
             turn: Turn::default(),
@@ -144,6 +153,7 @@ impl Session {
             told_advice: LinkAdvice::default(),
             invited: None,
             joins: Pacer::default(),
+            pass: None,
         };
         session.follow_relays(now, shared);
         if session.identity.wants_proof {
@@ -175,7 +185,11 @@ impl Session {
         if !self.identity.is_relay() {
             self.count_outcome(shared);
         }
-        shared.places.give_back(self.identity.console, &self.place, &shared.stats.connections);
+        let (places, count) = match self.is_visit() {
+            true => (&shared.holder_places, &shared.stats.pass_holders),
+            false => (&shared.places, &shared.stats.connections),
+        };
+        places.give_back(self.identity.console, &self.place, count);
     }
 
     /// Starts to load what it keeps elsewhere in memory.
@@ -188,7 +202,8 @@ impl Session {
 
     /// Whether the console may still be served on this connection. Check this before anything that
     /// can send a key.
-    pub fn standing(&mut self, context: Context<'_>, time: TimeOfDay) -> Result<(), Refusal> {
+    pub fn standing(&mut self, context: Context<'_>) -> Result<(), Refusal> {
+        let time = context.time;
         let title = standing(context.moment, context.fleet_view, &self.identity)?;
         self.identity.check(context.moment.catalogue, time)?;
         // The fleet has lost the publish that was offered. A new hello gets what the name stands for now.
@@ -205,7 +220,7 @@ impl Session {
     /// Sends the keys and sources that are due unasked. `turn` is its place among all, from 0 to 1.
     /// A shard that is swamped sends keys early with a hold, since its next look may come late.
     pub fn review(&mut self, turn: f32, context: Context<'_>, tell: Tell<'_>) {
-        let Context { moment, shared, fleet_view, strain } = context;
+        let Context { moment, shared, fleet_view, strain, .. } = context;
         self.fetches.is_rationed &= strain != Strain::None;
         self.grants.count_lateness(moment, shared);
         let is_in_touch = self.progress.is_fresh(moment.now) && !self.contact.is_link_jammed;
@@ -220,12 +235,28 @@ impl Session {
         };
         self.rotate(lead, context, tell);
         self.follow_sources(fleet_view, Urgency::Soon, tell);
+        // Any other's pass shares a packet with its keys or its tickets.
+        if !self.grants.is_member() && self.relays.link_in_use().is_none() {
+            self.give_pass(context, tell);
+        }
     }
 
     /// Tells the console of changes in its channels' sources that are this urgent at least.
     pub fn follow_sources(&mut self, fleet_view: &FleetView, least: Urgency, tell: Tell<'_>) {
         if let Some(sources) = fleet_view.sources.get(&self.grants.title().id()) {
             self.grants.follow_sources((sources, self.stack), least, tell);
+        }
+    }
+
+    /// Notes that it has asked for tickets while the edge could give none.
+    pub fn owe_tickets(&mut self) {
+        self.relays.are_owed = true;
+    }
+
+    /// Has it ask for those again, so that it need not wait for its next time.
+    pub fn offer_owed_tickets(&mut self, tell: Tell<'_>) {
+        if std::mem::take(&mut self.relays.are_owed) {
+            tell(ToConsole::Own(Notice::Relay(RelayNotice::Renew)));
         }
     }
 
@@ -239,7 +270,8 @@ impl Session {
         let is_idle = self.key_slot().is_some()
             && self.fetches.is_empty()
             && !self.told_advice.is_crowded
-            && self.relays.link_in_use().is_none();
+            && self.relays.link_in_use().is_none()
+            && !self.relays.are_owed;
         self.contact.calm_until(now).filter(|_| is_idle)
     }
 
@@ -250,22 +282,20 @@ impl Session {
     }
 
     /// Tells a member that has just been sent keys how it will get the next.
-    fn follow_keys(&mut self, Context { moment, shared, .. }: Context<'_>, tell: Tell<'_>) {
+    fn follow_keys(&mut self, context: Context<'_>, tell: Tell<'_>) {
+        let shared = context.shared;
         // One with no pass needs all of its lead to find another edge.
         let has_crowd = !self.identity.is_early() && shared.has_crowd(self.grants.title());
         if std::mem::replace(&mut self.slot.1, has_crowd) != has_crowd {
             tell(ToConsole::Own(Notice::KeySlot(has_crowd.then_some(self.slot.0))));
         }
-        let member = (&self.identity, self.stack, self.attachment.opening());
-        // A pass nearly doubles the message, and a jammed link needs its room for refusals.
-        if !self.attachment.is_jammed() {
-            self.grants.give_pass(member, moment, tell);
-        }
+        self.give_pass(context, tell);
     }
 
     /// Sends the keys of the epochs that start within `lead`, with what can share their packet.
     pub fn rotate(&mut self, lead: Duration, context: Context<'_>, tell: Tell<'_>) {
-        if self.grants.rotate(context.moment, lead, tell) {
+        let has_majority = keeps_members(context.moment, context.fleet_view).is_ok();
+        if has_majority && !self.is_visit() && self.grants.rotate(context.moment, lead, tell) {
             self.follow_keys(context, tell);
             self.follow_sources(context.fleet_view, Urgency::WithNextKey, tell);
             self.send_channel_status(context.moment, tell);

@@ -1,10 +1,12 @@
 //! Serves a share of an edge's consoles: admits or refuses them, and takes them in turn.
 
+mod admitting;
+mod outage;
 mod passes;
 mod receipts;
 mod sweep;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::{IpAddr, Ipv6Addr};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
@@ -12,21 +14,22 @@ use std::time::Duration;
 
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
-use tidecast_quic::Availability;
-use tidecast_wire::catalogue::Title;
+use tidecast_quic::{Availability, Probe};
+use tidecast_wire::key_pass::SealingKey;
 use tidecast_wire::message::{Message, Notice, Request, ToConsole, ToEdge, WAITING_REPORTS};
+use tidecast_wire::network_map::NetworkMap;
 use tidecast_wire::processor::prefetch;
 use tidecast_wire::refusal::Refusal;
 use tidecast_wire::relay::RelayRequest;
 use tidecast_wire::time::Time;
-use tidecast_wire::title_id::TitleId;
 
-use super::admission::{edges, in_service, may_be_stale, released, standing};
+use super::admission::{afford_handshake, edges, in_service, may_be_stale};
 use super::connections::{Connections, SessionId, Tell};
 use super::identity::Identity;
-use super::key_slots::{KeySlots, lead_of};
-use super::keyring::Keyring;
+use super::key_slots::KeySlots;
+use super::keyring::Keyrings;
 use super::lull::Lull;
+use super::outage::Outage;
 use super::pass_holders::PassHolders;
 use super::relay_session::RelaySession;
 use super::session::{Context, Session, answer_complaint};
@@ -36,10 +39,8 @@ use super::turns::Turns;
 use super::waiter::{Outlook, Rest, Waiter};
 use crate::base::blocks::Blocks;
 use crate::base::moment::Moment;
-use crate::base::places::Place;
 use crate::base::tuning::{HELLO_PATIENCE, MESSAGES_A_TURN, SWAMPED_TURN, SWEEP, TURNS_AT_ONCE};
 use crate::channels::shared::{FleetView, SharedState};
-use crate::links::DownloadId;
 
 /// The time between ticks. After a handover, members that are not joined for the new sender are
 /// told within the longer.
@@ -52,9 +53,10 @@ pub struct SessionTable {
     entries: Vec<Option<Entry>>,
     /// One for each entry.
     lulls: Vec<Lull>,
-    keyrings: BTreeMap<TitleId, Arc<Keyring>>,
+    keyrings: Keyrings,
     key_slots: KeySlots,
-    passes: PassHolders,
+    holders: PassHolders,
+    sealing_keys: Arc<[SealingKey]>,
     receipts: VecDeque<Receipt>,
     turns: Turns,
     sweep_from: SessionId,
@@ -66,6 +68,9 @@ pub struct SessionTable {
     /// The last handover that it knows of, and how many consoles it has yet to check since.
     handover: (u64, usize),
     silence: Silence,
+    outage: Outage,
+    /// The addresses of the relays in a map.
+    relays: (Option<Arc<NetworkMap>>, BTreeSet<IpAddr>),
     strain: Strain,
     /// When the next turn of unicast may be, while it is swamped or has a backlog.
     swamped_turn: Time,
@@ -105,7 +110,8 @@ impl SessionTable {
             lulls: Vec::new(),
             keyrings: BTreeMap::new(),
             key_slots: KeySlots::default(),
-            passes: PassHolders::new(seed),
+            holders: PassHolders::new(seed),
+            sealing_keys: Arc::default(),
             receipts: VecDeque::new(),
             turns: Turns::default(),
             sweep_from: 0,
@@ -114,6 +120,8 @@ impl SessionTable {
             overdue: 0,
             handover: (0, 0),
             silence: Silence::default(),
+            outage: Outage::default(),
+            relays: Default::default(),
             strain: Strain::None,
             swamped_turn: Time::default(),
             outlook: Outlook::default(),
@@ -143,9 +151,20 @@ impl SessionTable {
     }
 
     /// How it would receive a console at this address.
-    pub fn availability(&self, now: Time, address: IpAddr) -> Availability {
+    pub fn availability(
+        &self,
+        moment: Moment<'_>,
+        (address, probe): (IpAddr, Probe),
+        connections: &dyn Connections,
+    ) -> Availability {
+        let now = moment.now;
         let has_room = self.fleet_view.links.has_room_for_handshake(now, address.to_canonical());
-        if self.is_full() || !has_room {
+        let refusal = in_service(moment, &self.fleet_view, connections).err();
+        if refusal == Some(Refusal::Draining) {
+            Availability::Draining
+        } else if refusal.is_some() || probe.is_suspended && self.outage.is_ending(now) {
+            Availability::NoQuorum
+        } else if self.is_strained() || self.free_places() == 0 || !has_room {
             Availability::Full(Duration::ZERO)
         } else if self.silence.is_total_outage(now) {
             Availability::Congested
@@ -159,19 +178,24 @@ impl SessionTable {
         self.strain != Strain::None
     }
 
-    /// Whether a new console would be refused for want of room.
-    pub fn is_full(&self) -> bool {
-        self.is_strained() || self.shared.stats.connections.get() >= self.shared.most_connections()
+    /// For how many more consoles the edge has room.
+    pub fn free_places(&self) -> u64 {
+        self.shared.most_connections().saturating_sub(self.shared.stats.connections.get())
+    }
+
+    /// Whether any new console would be refused.
+    pub fn refuses_all(&self) -> bool {
+        self.is_strained() || self.free_places() == 0 || self.outage.is_on
+    }
+
+    /// Whether the map has a relay at this address.
+    pub fn is_relay(&self, address: IpAddr) -> bool {
+        self.relays.1.contains(&address.to_canonical())
     }
 
     /// Whether the links to an address have room for a handshake. If so, it is charged to them.
     pub fn afford_handshake(&self, now: Time, address: IpAddr) -> bool {
-        let (links, address) = (&self.fleet_view.links, address.to_canonical());
-        let has_room = links.has_room_for_handshake(now, address);
-        if has_room {
-            links.charge_handshake(now, address);
-        }
-        has_room
+        afford_handshake(&self.fleet_view, now, address)
     }
 
     /// Notes a new connection.
@@ -217,7 +241,10 @@ impl SessionTable {
             shared: &self.shared,
             fleet_view: &self.fleet_view,
             strain: self.strain,
+            time: connections.time_of_day(),
+            sealing_keys: &self.sealing_keys,
         };
+        let is_stale = in_service(moment, &self.fleet_view, connections) == Err(Refusal::NoQuorum);
         let outcome = match (self.entries.get_mut(session_id).and_then(Option::as_mut), message) {
             (None | Some(Entry::Unadmitted { refused: true, .. }), _) => return,
             (
@@ -281,31 +308,44 @@ impl SessionTable {
             (Some(Entry::Waiting(waiter, rest)), _) => return waiter.hear_check(rest),
             (Some(Entry::Admitted(session)), Message::Own(Request::RenewToken(token))) => {
                 let renewed = session.identity.renew(&token, moment, session_id, connections);
-                renewed.inspect(|()| {
-                    session
-                        .identity
-                        .give_proof(moment.catalogue, &mut |it| connections.tell(session_id, &it))
-                })
+                let tell: Tell<'_> = &mut |it| connections.tell(session_id, &it);
+                if renewed.is_ok() {
+                    session.identity.give_proof(moment.catalogue, tell);
+                }
+                if renewed.is_ok() && session.standing(context).is_ok() {
+                    session.give_new_pass(context, tell);
+                }
+                renewed
+            }
+            (Some(Entry::Admitted(_)), Message::Own(Request::Stalled(waited)))
+                if is_stale && self.outage.may_be_brief(moment.now, session_id) =>
+            {
+                let tell: Tell<'_> = &mut |busy| connections.tell(session_id, &busy);
+                return answer_complaint(waited, &self.shared, tell);
             }
             (Some(Entry::Admitted(session)), Message::Own(Request::Stalled(_)))
-                if session.due().is_some() && may_be_stale(&self.fleet_view, connections) =>
+                if session.due().is_some() && is_stale || self.outage.has_suspended(session_id) =>
             {
                 Err(Refusal::NoQuorum)
             }
             // It gives no ticket, as it sends no block.
-            (Some(Entry::Admitted(_)), Message::Own(Request::Relay(_)))
-                if may_be_stale(&self.fleet_view, connections) =>
-            {
-                return;
+            (Some(Entry::Admitted(session)), Message::Own(Request::Relay(_))) if is_stale => {
+                session.owe_tickets();
+                Ok(())
             }
             (Some(Entry::Admitted(session)), message) => {
                 if let Message::Own(Request::Stalled(_)) = message {
                     self.silence.hear_complaint(moment.now, session_id, &mut session.contact);
                 }
-                session.standing(context, connections.time_of_day()).and_then(|()| {
-                    session
-                        .hear(message, context, &mut |reply| connections.tell(session_id, &reply))
-                })
+                let needs_answer =
+                    matches!(message, Message::Own(Request::Join(_) | Request::Stalled(_)));
+                match session.standing(context) {
+                    Err(reason) if reason != Refusal::NoQuorum || needs_answer => Err(reason),
+                    // A session that outlasts an outage must not have missed what its console did meanwhile.
+                    _ => {
+                        session.hear(message, context, &mut |it| connections.tell(session_id, &it))
+                    }
+                }
             }
         };
         if matches!(&self.entries[session_id], Some(Entry::Admitted(it)) if it.calm_until(moment.now).is_none())
@@ -321,7 +361,8 @@ impl SessionTable {
         }
     }
 
-    /// Turns a console away, and closes its connection once it has had time to read why.
+    /// Turns a console away, and closes its connection once it has had time to read why. One that has a place
+    /// keeps it through an outage.
     pub fn refuse(
         &mut self,
         moment: Moment<'_>,
@@ -329,6 +370,12 @@ impl SessionTable {
         reason: Refusal,
         connections: &mut dyn Connections,
     ) {
+        let has_place = |it: &Entry| matches!(it, Entry::Admitted(_) | Entry::Waiting(..));
+        if reason == Refusal::NoQuorum
+            && self.entries.get(session_id).and_then(Option::as_ref).is_some_and(has_place)
+        {
+            return self.suspend(moment, session_id, connections);
+        }
         let mut millis = match reason {
             // Another edge can probably serve at once.
             Refusal::Draining | Refusal::Filling | Refusal::NoQuorum => 20..300,
@@ -373,9 +420,11 @@ impl SessionTable {
         let tick = (SWEEP / self.entries.len().max(1) as u32).clamp(*TICK.start(), *TICK.end());
         if moment.now >= self.last_sweep + tick {
             self.fleet_view = self.shared.fleet_view();
+            self.outage.review(moment.now, in_service(moment, &self.fleet_view, connections));
+            self.follow_map(moment);
             self.shared.port.review(moment.now, self.shared.stats.multicast_bytes.get());
             self.shared.port.share_among(self.fleet_view.links.fetching());
-            self.passes.review(moment.now, &self.fleet_view.links, &self.shared);
+            self.review_passes(moment, moment.now - self.last_sweep, connections);
             self.sweep_sources(moment.now - self.last_sweep, connections);
             self.hand_out_keys(moment, connections);
             self.plan_sweep(moment, connections.time_of_day());
@@ -391,6 +440,15 @@ impl SessionTable {
         deadlines.into_iter().flatten().fold(self.last_sweep + tick, Time::min)
     }
 
+    fn follow_map(&mut self, moment: Moment<'_>) {
+        let map = &moment.catalogue.network;
+        if self.relays.0.as_ref().map(Arc::as_ptr) != map.as_ref().map(Arc::as_ptr) {
+            let relays = map.iter().flat_map(|map| map.relays());
+            let addresses = relays.flat_map(|relay| relay.addresses()).map(|it| it.ip());
+            self.relays = (map.clone(), addresses.collect());
+        }
+    }
+
     /// Ends a session, and leaves its console time to read a last word.
     fn dismiss(&mut self, now: Time, session_id: SessionId, refusal: Option<Refusal>) {
         self.remove(session_id, refusal);
@@ -401,6 +459,7 @@ impl SessionTable {
     fn remove(&mut self, session_id: SessionId, refusal: Option<Refusal>) {
         let shared = &*self.shared;
         self.lulls.get_mut(session_id).map(std::mem::take);
+        self.outage.forget(session_id);
         match self.entries.get_mut(session_id).and_then(Option::take) {
             Some(Entry::Admitted(session)) => session.depart(shared, refusal),
             Some(Entry::Unadmitted { refused: true, .. }) => {
@@ -413,103 +472,6 @@ impl SessionTable {
             }
             _ => {}
         }
-    }
-
-    /// Offers a console its title, or has it wait for that.
-    fn admit(
-        &mut self,
-        moment: Moment<'_>,
-        (session_id, identity): (SessionId, Identity),
-        blocks: &mut dyn Blocks,
-        connections: &mut dyn Connections,
-    ) -> Result<(), Refusal> {
-        let shared = &*self.shared;
-        let room = (&shared.stats.connections, shared.most_connections());
-        match self.title_for(moment, &identity, blocks, connections) {
-            Ok(title) => {
-                let place =
-                    shared.places.take(&identity.console, room).ok_or(Refusal::Overloaded)?;
-                self.begin_session(moment, (session_id, identity, place), title, connections);
-                Ok(())
-            }
-            Err(reason @ (Refusal::UnknownTitle | Refusal::NotReleased)) => {
-                let place = shared.places.take(&identity.console, room).ok_or(reason)?;
-                let links = &self.fleet_view.links;
-                let link = links.map.link(links.link_of(address_of(session_id, connections)));
-                // One that was sent back to wait has not failed.
-                if let Some(title) = moment.catalogue.titles.get(&identity.name) {
-                    let id = DownloadId::new(&identity.console, title.id());
-                    shared.stats.outcome_counter().begin(moment.now, id);
-                }
-                let waiter = Waiter::new(identity, place, &link.name, shared);
-                self.entries[session_id] = Some(Entry::Waiting(Box::new(waiter), Rest::default()));
-                self.review(moment, session_id, blocks, connections)
-            }
-            Err(reason) => Err(reason),
-        }
-    }
-
-    fn end_wait(
-        &mut self,
-        moment: Moment<'_>,
-        session_id: SessionId,
-        blocks: &mut dyn Blocks,
-        connections: &mut dyn Connections,
-    ) -> Result<(), Refusal> {
-        let Some(Entry::Waiting(waiter, _)) = &self.entries[session_id] else { return Ok(()) };
-        in_service(moment, &self.fleet_view, connections)?;
-        let title = self.title_for(moment, &waiter.identity, blocks, connections)?;
-        if let Some(Entry::Waiting(waiter, _)) = self.entries[session_id].take() {
-            let (identity, place) = waiter.end(&self.shared);
-            self.begin_session(moment, (session_id, identity, place), title, connections);
-        }
-        Ok(())
-    }
-
-    /// A console's title, if it may have that now and from this edge.
-    fn title_for<'a>(
-        &self,
-        moment: Moment<'a>,
-        identity: &Identity,
-        blocks: &mut dyn Blocks,
-        connections: &dyn Connections,
-    ) -> Result<&'a Arc<Title>, Refusal> {
-        let title = standing(moment, &self.fleet_view, identity)?;
-        released(title, identity, connections.time_of_day().earliest)?;
-        if self.fleet_view.sources.contains_key(&title.id()) && blocks.holds(&title.copy()) {
-            Ok(title)
-        } else if self.shared.stats.faults.is_lost(&identity.name) {
-            Err(Refusal::Lost)
-        } else {
-            Err(Refusal::Filling)
-        }
-    }
-
-    fn begin_session(
-        &mut self,
-        moment: Moment<'_>,
-        (session_id, identity, place): (SessionId, Identity, Arc<Place>),
-        title: &Arc<Title>,
-        connections: &mut dyn Connections,
-    ) {
-        let lineage = identity.lineage(moment.catalogue, connections.time_of_day());
-        let session = Session::new(
-            (identity, place, address_of(session_id, connections)),
-            (self.keyring(title).clone(), lead_of(session_id)),
-            lineage,
-            Context {
-                moment,
-                shared: &self.shared,
-                fleet_view: &self.fleet_view,
-                strain: self.strain,
-            },
-            &mut |offer| connections.tell(session_id, &offer),
-        );
-        self.entries[session_id] = Some(Entry::Admitted(Box::new(session)));
-    }
-
-    fn keyring(&mut self, title: &Arc<Title>) -> &Arc<Keyring> {
-        self.keyrings.entry(title.id()).or_insert_with(|| Keyring::new(title).into())
     }
 
     /// Gives a console a turn, if it has fetches.
@@ -534,6 +496,10 @@ impl SessionTable {
             let next = (!is_behind || self.swamped_turn <= now).then(|| self.turns.pop(now));
             let Some(session_id) = next.flatten() else { break };
             let Some(Entry::Admitted(session)) = &mut self.entries[session_id] else { continue };
+            // It gets another turn once it has been checked again.
+            if self.outage.has_suspended(session_id) {
+                continue;
+            }
             let again = session.serve((now, session_id), &self.shared, blocks, connections);
             self.queue(again, session_id);
             // A turn that sent nothing counts too, as it may have begun a read from disk.

@@ -4,7 +4,7 @@ use std::net::IpAddr;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use tidecast_quic::Availability;
+use tidecast_quic::{Availability, Probe};
 use tidecast_wire::ids::ConsoleId;
 use tidecast_wire::layout::Layout;
 use tidecast_wire::message::{Message, Notice, Request, ToConsole, ToEdge};
@@ -269,8 +269,12 @@ impl Service for TicketTable {
         self.strain != Strain::None
     }
 
-    fn is_full(&self) -> bool {
-        self.is_strained() || self.shared.stats.connections.get() >= self.most_consoles()
+    fn free_places(&self) -> u64 {
+        self.most_consoles().saturating_sub(self.shared.stats.connections.get())
+    }
+
+    fn refuses_all(&self) -> bool {
+        self.is_strained() || self.free_places() == 0
     }
 
     /// Even refusals would take a crowd seconds, and its own consoles would leave meanwhile.
@@ -281,8 +285,13 @@ impl Service for TicketTable {
     }
 
     /// After a pause or a start it can accept nobody until its edge has answered a report.
-    fn availability(&self, now: Time, _: IpAddr) -> Availability {
-        match self.is_full() || !self.lease.covers_new_tickets(now) {
+    fn availability(
+        &self,
+        at: Moment<'_>,
+        _: (IpAddr, Probe),
+        _: &dyn Connections,
+    ) -> Availability {
+        match self.refuses_all() || !self.lease.covers_new_tickets(at.now) {
             true => Availability::Full(Duration::ZERO),
             false => Availability::Open,
         }

@@ -136,6 +136,11 @@ impl Waiter {
         if has_room(shared) { Ok(false) } else { Err(reason) }
     }
 
+    /// Has its next review tell it of its release afresh.
+    pub fn tell_again(&mut self) {
+        (self.told, self.due) = (None, None);
+    }
+
     /// Whether it should have had its offer by now.
     pub fn is_overdue(&self) -> bool {
         self.due.is_some_and(|(_, holds)| holds > 0)

@@ -2,7 +2,7 @@
 
 use tempfile::TempDir;
 use tidecast_quic::{Arrival, ConnectionEvent, Endpoint};
-use tidecast_sender::{Host, Server, ServerConfig};
+use tidecast_sender::{Host, Server, ServerConfig, Strain};
 use tidecast_trust::{EdgeConfig, EdgeSpec, FLEET_SERVER_NAME, FleetDir, FleetSpec};
 use tidecast_wire::catalogue::Catalogue;
 use tidecast_wire::ids::EdgeId;
@@ -11,6 +11,7 @@ use tidecast_wire::message::{Message, Notice, Request, ToEdge};
 use tidecast_wire::refusal::Refusal;
 use tidecast_wire::token::Claims;
 
+use crate::relays::{relay, set_relays};
 use crate::test_shard::TestShard;
 use crate::{address, moment, provider, room_for, title_name};
 
@@ -47,7 +48,7 @@ fn a_datagram_that_starts_like_a_key_pass_gets_no_more_bytes_than_it_has() {
     let tls = fleet_in(&folder).1.console_tls().unwrap();
     let config = ServerConfig { tls, shard: 0, shards: 1, seed: [1; 32] };
     let mut server = Server::new(edge.shared.clone(), config);
-    let mut datagram = b"\xc0\x1a\x1a\x1a\x1a\0\0k?".to_vec();
+    let mut datagram = b"\xc0\x1a\x1a\x1a\x1a\0\0p?\0\0\0".to_vec();
     assert!(key_pass::is_request(&datagram));
     let (mut buffer, mut answers) = (Vec::new(), 0);
     while datagram.len() < 40 {
@@ -62,6 +63,30 @@ fn a_datagram_that_starts_like_a_key_pass_gets_no_more_bytes_than_it_has() {
         datagram.push(0);
     }
     assert_eq!(answers, (18..40).count(), "each that is as long as a probe is answered as one");
+}
+
+/// A relay that can't connect serves none of its homes, and they would all turn to the edges.
+#[test]
+fn an_edge_that_is_out_of_cpu_still_shakes_hands_with_a_relay() {
+    let (folder, listed) = (tempfile::tempdir().unwrap(), relay(7, 0, 1));
+    let (fleet, config) = fleet_in(&folder);
+    let handshakes_of = |from| {
+        let mut shard = TestShard::new(room_for(10));
+        set_relays(&mut shard.edge, vec![listed.clone()]);
+        shard.run_until(30_000);
+        let (mut edge, tls) = (shard.edge, config.console_tls().unwrap());
+        let config = ServerConfig { tls, shard: 0, shards: 1, seed: [1; 32] };
+        let mut server = Server::new(edge.shared.clone(), config);
+        server.handle_timeout(moment(edge.now, &edge.catalogue), &mut edge.store, &mut Trusting);
+        server.set_strain(Strain::Full);
+        let mut client =
+            Endpoint::console(fleet.console_profile().tls(), FLEET_SERVER_NAME, [2; 32]);
+        let (mut connection, mut buffer) = (client.connect(edge.now, address(1)).unwrap(), vec![]);
+        let sent = client.transmit(edge.now, &mut connection, &mut buffer).unwrap();
+        server.handle_datagram(edge.now, from, &buffer[..sent.segment_size], &mut Trusting);
+        server.take_handshakes()
+    };
+    assert_eq!([listed.address, address(9)].map(handshakes_of), [1, 0]);
 }
 
 #[test]

@@ -6,6 +6,7 @@ mod crowding;
 mod fleet;
 mod floods;
 mod handover;
+mod holder;
 mod key_passes;
 mod key_slots;
 mod links;
@@ -82,6 +83,8 @@ impl Edge {
         };
         let stats = Arc::<Stats>::default();
         let shared = SharedState::new(stats.clone(), limits, provider(titles));
+        // Every edge draws the same key, as if the others had told it.
+        shared.pass_keys.start(EdgeId(me), [7; 32], Vec::new());
         let (channel_sender, transmitter) =
             ChannelSender::new(EdgeId(me), &[address(me).ip()], shared.clone());
         Self {

@@ -149,9 +149,9 @@ fn acknowledgements_that_a_swamped_shard_leaves_unread_jam_no_link() {
 fn answer_to_a_join() -> Vec<Told> {
     let mut shard = TestShard::new(room_for(10));
     assert_eq!(shard.hello(0, "0"), Told::Offer);
-    assert!(!shard.session_tables[0].is_full());
+    assert!(!shard.session_tables[0].refuses_all());
     shard.session_tables[0].set_strain(Strain::Full);
-    assert!(shard.session_tables[0].is_full());
+    assert!(shard.session_tables[0].refuses_all());
     shard.say(0, Request::Join(0))
 }
 

@@ -1,5 +1,6 @@
 //! What an edge gives relays and their consoles, and what a relay then serves.
 
+mod holders;
 mod status;
 
 use std::collections::BTreeMap;
@@ -38,7 +39,7 @@ fn key_and_credential(relay: usize) -> (RelayKey, String) {
 }
 
 /// A relay with a port of so many lines, at link 0 (the backbone) or 1 (the consoles' own).
-fn relay(index: usize, link: u32, lines: u64) -> Relay {
+pub fn relay(index: usize, link: u32, lines: u64) -> Relay {
     Relay {
         name: index.to_string().parse().unwrap(),
         link,
@@ -51,7 +52,7 @@ fn relay(index: usize, link: u32, lines: u64) -> Relay {
     }
 }
 
-fn set_relays(edge: &mut Edge, relays: Vec<Relay>) {
+pub fn set_relays(edge: &mut Edge, relays: Vec<Relay>) {
     let map = NetworkMap::simplest(&PROVIDER).unwrap().with_relays(relays).unwrap();
     edge.catalogue.network = Some(map.into());
 }

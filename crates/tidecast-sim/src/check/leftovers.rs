@@ -33,6 +33,7 @@ impl Leftovers {
             [
                 ("connections", &stats.connections),
                 ("members", &stats.members),
+                ("holders of passes", &stats.pass_holders),
                 ("channels sending", &stats.channels_sending),
             ]
         });

@@ -10,6 +10,7 @@ use tidecast_wire::descriptor::Descriptor;
 use tidecast_wire::frame::{ChannelState, Frame};
 use tidecast_wire::ids::ChannelId;
 use tidecast_wire::message::{Message, Notice, Request, ToConsole, ToEdge};
+use tidecast_wire::refusal::Refusal;
 
 use super::Breach;
 
@@ -34,6 +35,8 @@ struct Admitted {
     /// Requests to join that have had no answer.
     asked: Vec<ChannelId>,
     on: BTreeSet<ChannelId>,
+    /// Whether its edge keeps it through an outage. A refusal for that then answers any join.
+    is_suspended: bool,
     /// The last `MC_STATE` of each channel that has been announced.
     states: BTreeMap<ChannelId, u64>,
 }
@@ -94,6 +97,13 @@ impl Overload {
             }
             (Message::Draft(Frame::Leave(leave)), Some(admitted)) => {
                 admitted.on.remove(&leave.channel);
+            }
+            (Message::Own(Notice::Suspended), Some(admitted)) => admitted.is_suspended = true,
+            (Message::Own(Notice::Resumed(_)), Some(admitted)) => admitted.is_suspended = false,
+            (Message::Own(Notice::Refused { reason: Refusal::NoQuorum, .. }), Some(admitted))
+                if admitted.is_suspended =>
+            {
+                admitted.asked.clear()
             }
             (Message::Own(Notice::Counted), _) => self.closed(party),
             (Message::Own(Notice::Refused { reason, .. }), _) if !reason.keeps_connection() => {

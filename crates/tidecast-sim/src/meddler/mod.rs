@@ -93,7 +93,7 @@ impl Meddler {
                     self.relays.push(Relay { console, edge });
                 }
             }
-            Arrival::Probe => self.up.push((edge, datagram.to_vec())),
+            Arrival::Probe(_) => self.up.push((edge, datagram.to_vec())),
             Arrival::ProbeAnswer(_) | Arrival::Dropped => {}
         }
     }

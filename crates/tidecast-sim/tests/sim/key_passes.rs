@@ -87,9 +87,7 @@ fn they_are_locked_out_when_they_are_revoked_or_their_tokens_expire() {
     }
 }
 
-/// A known issue. A pass has the expiry of the token that earned it, and only a connection can show another.
 #[test]
-#[should_panic(expected = "they lost their keys")]
 fn a_console_that_has_only_a_pass_can_use_a_renewed_token() {
     let token_life = Some(Duration::from_secs(75));
     assert_eq!(run(&Scenario { token_life, ..calm() }, false).unwrap().missed_a_key, [0; 0]);
@@ -209,18 +207,63 @@ fn they_queue_with_probes_alone_while_their_channels_bring_blocks() {
 }
 #[test]
 fn they_return_to_their_channels_after_a_dip_has_opened_their_breakers() {
-    let mode = Mode::Measured { until: Duration::from_secs(60) };
-    let mut scenario = Scenario { symmetric: true, mode, ..takeover(10) };
-    scenario.faults.extend((0..CONSOLES).map(|console| Fault {
-        lasts: Duration::from_secs(4),
-        ..from(30, Trouble::Line(console, Change::Rate { factor: 0.03 }))
-    }));
-    let intake = run(&scenario, false).unwrap().intake;
-    let idle_seconds = |seconds: &Vec<Intake>| {
-        25 - seconds.iter().skip(34).take(25).filter(|it| it.channel_bytes > 0).count()
+    let slow_seconds = |fleet: Scenario| {
+        let mode = Mode::Measured { until: Duration::from_secs(70) };
+        let mut scenario = Scenario { symmetric: true, mode, ..fleet };
+        scenario.faults.extend((0..CONSOLES).map(|console| Fault {
+            lasts: Duration::from_secs(4),
+            ..from(30, Trouble::Line(console, Change::Rate { factor: 0.03 }))
+        }));
+        longest_dip(&scenario, 25)
     };
-    let idle = Vec::from_iter(intake.iter().map(idle_seconds));
+    let [holders, connected] = [takeover(10), calm()].map(slow_seconds);
     // The next answer to a pass is at most an epoch away.
-    assert!(idle.iter().all(|seconds| *seconds <= 11), "{idle:?}");
-    println!("{idle:?}");
+    assert!(holders <= connected + 10, "{holders} s, and {connected} s with connections");
+}
+
+/// Sixty homes, of which a third are on a relay, and edges that have places for `places` each.
+fn with_relay(places: u64, until: u64, faults: Vec<Fault>) -> Scenario {
+    let mode = Mode::Measured { until: Duration::from_secs(until) };
+    let mut it = Scenario { length: 40_000_000, symmetric: true, mode, ..Scenario::steady(3, 60) };
+    (it.limits.connections, it.relay_bps, it.faults) = (places, Some(400_000_000), faults);
+    it.customers.iter_mut().step_by(3).for_each(|home| home.multicast = false);
+    it
+}
+
+/// The most seconds in a row, from one on, in which any home had under half of its line.
+fn longest_dip(scenario: &Scenario, from: usize) -> usize {
+    let intake = run(scenario, false).unwrap().intake;
+    let dip = |(seconds, home): (&Vec<Intake>, &tidecast_sim::Customer)| {
+        let runs =
+            seconds[from..seconds.len() - 1].split(|it| 16 * it.needed_bytes > home.rate_bps);
+        runs.map(<[Intake]>::len).max().unwrap()
+    };
+    intake.iter().zip(&scenario.customers).map(dip).max().unwrap()
+}
+
+#[test]
+fn homes_on_a_relay_go_on_when_their_edge_dies_in_a_full_fleet() {
+    for (edge, second) in [(0, 20), (1, 23), (2, 27)] {
+        let death = from(second, Trouble::KillEdges(vec![edge], Disk::Kept));
+        let dip = longest_dip(&with_relay(21, 75, vec![death]), 20);
+        assert!(dip < 3, "{dip} s without edge {edge}");
+    }
+}
+
+#[test]
+fn passes_outlast_a_restart_of_the_fleet_that_leaves_it_no_time_for_handshakes() {
+    for seconds in [3, 20] {
+        let lasts = Duration::from_secs(seconds);
+        let mut faults =
+            vec![Fault { lasts, ..from(20, Trouble::KillEdges(vec![0, 1, 2], Disk::Kept)) }];
+        faults.extend((0..3).map(|edge| from(20, Trouble::StrainEdge(edge))));
+        let dip = longest_dip(&with_relay(60, 70, faults), 30 + seconds as usize);
+        assert!(dip < 2, "{dip} s, from 10 s after an outage of {seconds} s");
+    }
+}
+
+#[test]
+fn a_holder_that_finishes_is_counted_once() {
+    let outcome = run(&Scenario { length: 7_000_000, ..takeover(6) }, false).unwrap();
+    assert_eq!(outcome.counted, CONSOLES as u64);
 }

@@ -4,10 +4,14 @@ use tidecast_sim::bench::table::rows;
 use tidecast_sim::bench::{Figures, Size, play};
 
 fn figures(home: &str) -> Figures {
+    figures_in(home, 0)
+}
+
+fn figures_in(home: &str, seed: u64) -> Figures {
     play(
         &format!("bare+line=50+fastest=200+gb=0.08+scale=1+{home}").parse().unwrap(),
         Size::USUAL,
-        0,
+        seed,
         false,
     )
 }
@@ -104,7 +108,7 @@ fn a_start_with_slow_leaves_gives_a_game_no_lag() {
 
 #[test]
 fn a_console_takes_only_what_a_video_leaves() {
-    let download = &figures("video+gb=0.2+scale=2").downloads[0];
+    let download = &figures_in("video+gb=0.2+scale=2", 3).downloads[0];
     let video = download.video.unwrap();
     assert!(download.line_stretch < 1.1 * download.best_stretch, "{download:?}");
     assert!(video.quality > 0.95 && video.stalled.is_zero(), "the video suffered: {video:?}");

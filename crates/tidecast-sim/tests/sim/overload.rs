@@ -178,5 +178,7 @@ fn consoles_that_queue_are_answered_while_the_edges_hear_only_a_part_of_them() {
     full.limits.connections = 40;
     run(&full, false).expect("only full");
     let faults = during(&(20..60), Trouble::ThrottleEdges(12));
-    run(&Scenario { faults, ..full }, false).expect("throttled");
+    for seed in 0..8 {
+        run(&Scenario { seed, faults: faults.clone(), ..full.clone() }, false).expect("throttled");
+    }
 }

@@ -28,3 +28,22 @@ fn consoles_that_queue_find_the_one_edge_that_has_not_frozen() {
     let silences = in_parallel(&[14, 21], 2, longest_silence);
     assert!(silences.iter().all(|it| *it < Duration::from_secs(10)), "{silences:?}");
 }
+
+/// Two edges are full, while ten members of the third have passes and two newcomers have nothing.
+#[test]
+fn places_that_come_free_go_first_to_homes_with_no_data() {
+    let seconds = Duration::from_secs;
+    for seed in 0..3 {
+        let mode = Mode::Measured { until: seconds(50) };
+        let mut scenario = Scenario { seed, length: 23_000_000, mode, ..Scenario::steady(3, 32) };
+        (scenario.limits.connections, scenario.symmetric) = (10, true);
+        // These come once the fleet is full, and then six earlier ones lose their power.
+        scenario.customers[30..].iter_mut().for_each(|home| home.arrives = seconds(20));
+        let fault = |at, trouble| Fault { at: seconds(at), lasts: seconds(60 - at), trouble };
+        scenario.faults = vec![fault(12, Trouble::KillEdges(vec![0], Disk::Kept))];
+        scenario.faults.extend((0..6).map(|home| fault(22, Trouble::KillConsole(home))));
+        let intake = run(&scenario, false).unwrap().intake;
+        let is_served = |home: usize| intake[home].iter().any(|it| it.needed_bytes > 0);
+        assert!(is_served(30) && is_served(31), "seed {seed}");
+    }
+}

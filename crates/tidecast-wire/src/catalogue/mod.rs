@@ -25,6 +25,7 @@ pub use self::plan::{MAX_CHANNELS, MAX_LAYERS, Plan, PlanError};
 pub use self::products::Products;
 pub use crate::ids::LayerIndex;
 use crate::ids::{ConsoleId, EdgeId, Name};
+use crate::key_pass::Expulsions;
 use crate::layout::Layout;
 use crate::network_map::NetworkMap;
 use crate::packet::reference_digest;
@@ -65,9 +66,13 @@ pub struct Catalogue {
     pub products: Products,
     /// The last few epochs, oldest first.
     pub epochs: Vec<Epoch>,
-    /// The last epoch whose secret an edge may have that has since been removed or revoked, or else 0.
+    /// The last epoch whose secret an edge may have that has since been removed or revoked, or else 0. Until the leader
+    /// has marked that epoch, it is the highest number.
     #[serde(skip)]
     pub exposed_epoch: u64,
+    /// Which edges those are.
+    #[serde(skip)]
+    pub expulsions: Expulsions,
     /// The certificates that are revoked, whose holders' passes are void.
     #[serde(skip)]
     pub revoked_serials: RevokedSerials,

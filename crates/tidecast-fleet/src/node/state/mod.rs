@@ -4,6 +4,7 @@ pub mod archive_client;
 pub mod calls;
 pub mod cold_start;
 pub mod detours;
+pub mod expelled;
 pub mod leader;
 pub mod member;
 pub mod saver;

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use tidecast_wire::catalogue::Catalogue;
 use tidecast_wire::time::{FleetTime, Time};
 
+use super::expelled::Expelled;
 use crate::history::chain::Chain;
 use crate::history::maps::Lowered;
 use crate::history::state::State;
@@ -25,6 +26,7 @@ pub struct Served {
     shown: Arc<Catalogue>,
     /// The catalogue that `shown` adds the epochs to.
     shown_from: Arc<Catalogue>,
+    expelled: Expelled,
     last_epoch: u64,
     last_epoch_end: FleetTime,
     /// When it last saw a ban confirmed.
@@ -85,12 +87,19 @@ impl Served {
 
     pub fn show(&mut self, agreed: &Agreed) {
         let catalogue = &self.in_effect;
-        if !Arc::ptr_eq(catalogue, &self.shown_from) || self.shown.epochs != agreed.open_epochs() {
-            let (epochs, exposed_epoch) = (agreed.open_epochs().to_vec(), agreed.expulsions.1);
+        let is_marked = agreed.expulsions.0 == self.restricted.expulsions();
+        let exposed_epoch = if is_marked { agreed.expulsions.1 } else { u64::MAX };
+        let expulsions = self.expelled.digest(&self.restricted);
+        if !Arc::ptr_eq(catalogue, &self.shown_from)
+            || self.shown.epochs != agreed.open_epochs()
+            || (self.shown.exposed_epoch, self.shown.expulsions) != (exposed_epoch, expulsions)
+        {
+            let epochs = agreed.open_epochs().to_vec();
             if let Some(last) = epochs.last() {
                 (self.last_epoch, self.last_epoch_end) = (last.sequence, last.end);
             }
-            let mut shown = Catalogue { epochs, exposed_epoch, ..Catalogue::clone(catalogue) };
+            let mut shown =
+                Catalogue { epochs, exposed_epoch, expulsions, ..Catalogue::clone(catalogue) };
             shown.hold_parts_to_their_builds();
             self.shown = shown.into();
             self.shown_from = catalogue.clone();

@@ -6,15 +6,18 @@
 //! to the edge that was dialled longest ago, so an edge that answers probes and is no use gets one
 //! turn, like a dead one. As probes may be filtered, some handshakes don't wait for an answer.
 
+mod turn;
+
 use std::net::SocketAddr;
 use std::time::Duration;
 
 use rand::rngs::SmallRng;
 use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
-use tidecast_quic::Availability;
+use tidecast_quic::{Availability, Probe};
 use tidecast_wire::time::Time;
 
+use self::turn::Turn;
 use crate::stall::{FIRST_GAP, HOPELESS, HURRIED_GAP, LONGEST_SILENCE, PATIENCE, ROUND, STALL};
 use crate::{Failure, Wait};
 
@@ -80,6 +83,13 @@ pub struct Dialer {
     is_queueing: bool,
     /// Whether that has happened since it last had a place.
     was_crowded_out: bool,
+    turn: Turn,
+    /// Whether the last edge to turn it away was out of service. Others may be too, so it asks before it shakes hands.
+    doubts_fleet: bool,
+    /// Whether blocks are coming by channels or from a relay.
+    pub has_data: bool,
+    /// Whether its edge has no majority, and is keeping its connection.
+    pub is_suspended: bool,
     /// The last edge to say that it was full.
     last_full: Option<usize>,
     /// The last edge to answer a probe, and when.
@@ -137,6 +147,10 @@ impl Dialer {
             rebuffs,
             is_queueing: false,
             was_crowded_out: false,
+            turn: Turn::default(),
+            doubts_fleet: false,
+            has_data: false,
+            is_suspended: false,
             last_full: None,
             last_answer,
             persists: false,
@@ -187,6 +201,7 @@ impl Dialer {
         // Consoles that met one fault together don't start together.
         let spread = if need == Some(Need::Connection) { Duration::ZERO } else { FIRST_GAP };
         let start = self.resting_until.max(now + spread.mul_f32(self.rng.random()));
+        let start = start.max(self.turn.rests_until().unwrap_or(start));
         self.search = need.map(|need| Search {
             need,
             probes: 0,
@@ -212,8 +227,24 @@ impl Dialer {
         self.is_queueing
     }
 
+    /// What it would say of itself in a datagram that is not to get it a turn.
+    pub fn standing(&self, now: Time) -> Probe {
+        let Self { has_data, is_suspended, .. } = *self;
+        Probe { has_data, is_suspended, has_turn: true, waited: self.turn.waited(now) }
+    }
+
+    /// What to say in a probe that [`Self::dial`] has called for.
+    pub fn probe(&mut self, now: Time) -> Probe {
+        Probe { has_turn: !self.turn.ask_for_one(now), ..self.standing(now) }
+    }
+
     /// The next call that is due.
     pub fn dial(&mut self, now: Time, pace: Pace) -> Option<Call> {
+        if self.turn.must_ask_early(now, self.has_data, self.silence)
+            && let Some(search) = &mut self.search
+        {
+            (search.next_probe, search.asks_from) = (now, now);
+        }
         if let Some((index, _)) = self.next_handshake().filter(|(_, due)| now >= *due) {
             let (search, edge) = (self.search.as_mut()?, &mut self.edges[index]);
             if search.handshakes == 0 && search.need == Need::Connection {
@@ -240,7 +271,12 @@ impl Dialer {
         let is_repeat = self.is_queueing && search.probes % 2 == 1 && !until_hurry.is_zero();
         // On a lossy line, every other probe goes to the edge that is likeliest to run.
         let is_spare = pace == Pace::Hurried && !self.is_queueing && search.probes % 2 == 1;
-        let likeliest = self.last_answer.filter(|(_, at)| is_spare && now - *at < LONGEST_SILENCE);
+        // So it does for a while if only an edge that is out of service answers.
+        let is_doubted = self.doubts_fleet && search.probes % 2 == 1;
+        let likeliest = self.last_answer.filter(|(_, at)| {
+            is_spare && now - *at < LONGEST_SILENCE
+                || is_doubted && (PATIENCE..3 * PATIENCE).contains(&(now - *at))
+        });
         let repeated = self.last_full.filter(|_| is_repeat).or(likeliest.map(|(edge, _)| edge));
         let index = repeated
             .into_iter()
@@ -287,7 +323,9 @@ impl Dialer {
     /// as it would a probe, so a fleet that returns need not get both.
     pub fn give_turn(&mut self, now: Time) -> Option<SocketAddr> {
         let (count, is_outage) = (self.edges.len(), self.is_outage());
-        let search = self.search.as_mut().filter(|_| is_outage)?;
+        // While its 10 s run out, probes go far more often than passes do.
+        let is_pressed = (STALL..LONGEST_SILENCE).contains(&self.silence);
+        let search = self.search.as_mut().filter(|_| is_outage && !is_pressed)?;
         let index = self.next_probed.checked_rem(count)?;
         search.next_probe = search.next_probe.clamp(now, now + search.gap) + search.gap;
         self.next_probed = index + 1;
@@ -323,6 +361,16 @@ impl Dialer {
         let is_back = self.is_outage() && self.silence >= LONGEST_SILENCE;
         let search = self.search.as_mut()?;
         search.last_answer = Some(now);
+        if availability.outage().is_some() {
+            // The first few rests are short, since only some edges may be cut off.
+            self.rebuffs = self.rebuffs.saturating_add((now >= search.asks_from).into());
+            self.doubts_fleet = true;
+            let rest = backoff(25, self.rebuffs).min(Availability::OUTAGE_WAIT);
+            let rest = rest.mul_f32(self.rng.random_range(0.5..1.0));
+            self.edges[index].answered = None;
+            search.rest_until(self.turn.rests_until().unwrap_or(now).max(now + rest));
+            return Some(rest);
+        }
         if let Availability::Full(named) = availability {
             // Other edges are asked at once the first time, as one full edge says little of them.
             (self.is_queueing, search.asks_from, search.invited) = (true, now, None);
@@ -332,10 +380,9 @@ impl Dialer {
             let named =
                 named.min(Availability::LONGEST_WAIT).mul_f32(self.rng.random_range(0.9..1.0));
             let gap = QUEUE_REST.mul_f32(self.rng.random_range(0.7..1.0)).max(named);
-            (search.probes, search.next_probe, search.began_pressed) = (0, now + gap, false);
-            // Probes are getting through, so there is no call for a handshake without an answer.
-            (search.last_handshake, search.asks_from) = (now + gap, now + gap);
-            return Some(gap);
+            let turn = self.turn.take(now, gap, self.has_data);
+            search.rest_until(turn);
+            return Some(turn - now);
         }
         let overloaded = availability == Availability::Congested;
         // If it was the path that failed, the old connection answers first, and saves a handshake.
@@ -426,7 +473,8 @@ impl Dialer {
 
     /// An edge made an offer, so the console no longer waits for a place.
     pub fn admitted(&mut self) {
-        (self.is_queueing, self.was_crowded_out) = (false, false);
+        (self.is_queueing, self.was_crowded_out, self.doubts_fleet) = (false, false, false);
+        self.turn = Turn::default();
     }
 
     /// A block has come while it had a place.
@@ -445,7 +493,7 @@ impl Dialer {
     pub fn rebuffed(&mut self, now: Time, retry_after: Option<Duration>) {
         (self.rebuffs, self.is_queueing) = (self.rebuffs.saturating_add(1), false);
         let least = if retry_after.is_some() { 25 } else { 250 };
-        let backoff = Duration::from_millis(least << self.rebuffs.min(8)).min(QUEUE_REST);
+        let backoff = backoff(least, self.rebuffs).min(QUEUE_REST);
         let backoff = backoff.mul_f32(self.rng.random_range(0.5..1.0));
         self.restart(now + backoff.max(retry_after.unwrap_or_default()));
     }
@@ -455,12 +503,17 @@ impl Dialer {
         (self.is_queueing, self.was_crowded_out) = (true, true);
     }
 
+    /// The last edge to turn the console away was out of service.
+    pub fn met_outage(&mut self) {
+        self.doubts_fleet = true;
+    }
+
     /// What the search has found so far, unless the console is resting after a refusal, or has
     /// only just ended its rest.
     pub fn finding(&self, now: Time) -> Option<Wait> {
         let search = self.search.as_ref().filter(|_| now >= self.resting_until + 2 * FIRST_GAP)?;
         // By then a console that queues has asked again the edge that last said it was full.
-        if self.is_queueing && now < search.asks_from + PATIENCE {
+        if (self.is_queueing || self.doubts_fleet) && now < search.asks_from + PATIENCE {
             return None;
         }
         let foreign =
@@ -487,8 +540,9 @@ impl Dialer {
             let gap = handshakes.checked_sub(1).map_or(Duration::ZERO, doubled);
             return Some((index, ready.max(last + gap.min(QUEUE_REST))));
         }
+        let can_ask_first = self.last_answer.is_some() && (self.doubts_fleet || self.has_data);
         let gap = match (need, handshakes) {
-            (Need::Connection, 0) if !self.is_queueing => Duration::ZERO,
+            (Need::Connection, 0) if !self.is_queueing && !can_ask_first => Duration::ZERO,
             _ if self.last_answer.is_some() => HOPELESS,
             _ => doubled(handshakes + 1).min(HOPELESS / 2),
         };
@@ -503,6 +557,18 @@ impl Dialer {
     fn edge(&self, address: SocketAddr) -> Option<usize> {
         self.edges.iter().position(|edge| edge.address == address)
     }
+}
+
+impl Search {
+    fn rest_until(&mut self, end: Time) {
+        (self.probes, self.next_probe, self.began_pressed) = (0, end, false);
+        // Probes are getting through, so there is no call for a handshake without an answer.
+        (self.last_handshake, self.asks_from) = (end, end);
+    }
+}
+
+fn backoff(least_millis: u64, rebuffs: u32) -> Duration {
+    Duration::from_millis(least_millis << rebuffs.min(8))
 }
 
 fn doubled(times: u32) -> Duration {

@@ -51,7 +51,8 @@ impl Session {
             // Its download has been counted as finished, however this ends.
         } else if self.progress.is_complete() {
             self.count_finished(id, &shared.stats);
-        } else if !self.progress.latest().0.is_idle && !self.identity.only_looks {
+        } else if !self.progress.latest().0.is_idle && !self.identity.only_looks && !self.is_visit()
+        {
             let download = (id, self.identity.name.clone());
             shared.stats.outcome_counter().leave(download, self.began, map.clone(), link);
         }
@@ -97,6 +98,8 @@ impl Session {
         let outcome = match refusal {
             _ if completed => "completed",
             Some(_) => "refused",
+            // A holder is as likely to have gone on elsewhere.
+            None if self.is_visit() => return,
             // It has moved, and its download goes on.
             None if self.invited.is_some_and(|at| reported - at < PATIENCE) => return,
             None => "disconnected",

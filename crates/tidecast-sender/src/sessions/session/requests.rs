@@ -66,6 +66,7 @@ impl Session {
                     moment,
                     &shared.stats.relays,
                 )));
+                self.give_pass(context, tell);
                 // The next console's ticket must allow for this one's.
                 self.attachment.update(now, self.needs(now));
             }
@@ -137,6 +138,8 @@ impl Session {
         }
         let before_move = self.progress.before_move();
         let bytes = self.progress.report(moment.now, measured, &layout, open_bps);
+        // A holder may have reported elsewhere since its last request here, and says how much.
+        let bytes = if self.is_visit() { self.progress.since_earlier(&layout) } else { bytes };
         self.follow_report(moment.now, measured.path);
         let was_relayed = before_move.is_some_and(|earlier| earlier.relayed);
         let is_relayed = was_relayed || self.needs(moment.now).relayed.is_some();
@@ -153,6 +156,7 @@ impl Session {
             self.rotate(self.key_slot().unwrap_or(KEY_LEAD), context, tell);
         }
         if self.invited.is_none()
+            && !self.is_visit()
             && self.progress.is_worth_moving(&layout)
             && let Some(home) = self.attachment.better_edge(&fleet_view.loads)
             && let Some(address) = moment.catalogue.edges_on(self.stack).get(&home)

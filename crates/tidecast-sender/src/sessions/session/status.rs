@@ -149,10 +149,11 @@ impl Session {
 
     /// Whether the edge has bulk unicast for it, and whether a relay has.
     fn unicast(&self) -> (bool, bool) {
-        (self.attachment.has_spare_unicast() && !self.is_edge_short, self.relays.has_any)
+        let has_spare = self.attachment.has_spare_unicast() && !self.is_edge_short;
+        (has_spare && !self.is_visit(), self.relays.has_any)
     }
 
-    pub(super) fn send_channel_status(&mut self, moment: Moment<'_>, tell: Tell<'_>) {
+    pub fn send_channel_status(&mut self, moment: Moment<'_>, tell: Tell<'_>) {
         tell(ToConsole::Own(Notice::ChannelStatus(self.channel_status(moment))));
     }
 

@@ -12,7 +12,7 @@ use crate::base::blocks::Blocks;
 use crate::base::moment::Moment;
 use crate::base::tuning::{HOLD, LONG_ABSENCE, SLOWEST_SWEEP, SWEEP, SWEPT_AT_ONCE, TURNS_AT_ONCE};
 use crate::channels::Urgency;
-use crate::sessions::admission::may_be_stale;
+use crate::sessions::admission::{in_service, may_be_stale};
 use crate::sessions::connections::{Connections, SessionId, Tell};
 use crate::sessions::session::Context;
 use crate::sessions::silence::{Verdict, hold_off};
@@ -43,14 +43,15 @@ impl SessionTable {
             shared: &self.shared,
             fleet_view: &self.fleet_view,
             strain: self.strain,
+            time: connections.time_of_day(),
+            sealing_keys: &self.sealing_keys,
         };
-        let time = connections.time_of_day();
         for (at, &session_id) in due.iter().enumerate() {
             self.prefetch_ahead(&due[at..]);
             // The sweep refuses one that has lost its standing.
             if let Some(Entry::Admitted(session)) = &mut self.entries[session_id]
                 && session.key_slot().is_some()
-                && session.standing(context, time).is_ok()
+                && session.standing(context).is_ok()
             {
                 connections.prefetch(session_id);
                 session.rotate(KEY_LEAD, context, &mut |key| connections.tell(session_id, &key));
@@ -92,6 +93,7 @@ impl SessionTable {
             }
             let may_pass = match &self.entries[session_id] {
                 None => true,
+                Some(_) if self.outage.has_suspended(session_id) => false,
                 Some(Entry::Waiting(_, rest)) => rest.lasts(self.outlook, time),
                 Some(_) => {
                     self.lulls[session_id].lasts(moment.now, &self.fleet_view.links)
@@ -114,11 +116,21 @@ impl SessionTable {
     ) {
         for (at, &session_id) in due.iter().enumerate() {
             self.prefetch_ahead(&due[at..]);
-            self.review_contact(moment.now, session_id, connections);
-            if let Err(reason) = self.review(moment, session_id, blocks, connections) {
-                self.refuse(moment, session_id, reason, connections);
-            } else if let Some(Entry::Admitted(session)) = &self.entries[session_id] {
-                self.lulls[session_id] = session.lull(moment.now).unwrap_or_default();
+            if !self.outage.has_suspended(session_id) {
+                self.review_contact(moment.now, session_id, connections);
+            } else if in_service(moment, &self.fleet_view, connections).is_ok() {
+                self.resume(moment, session_id, connections);
+            }
+            let verdict = self.review(moment, session_id, blocks, connections);
+            let suspension = self.outage.has_suspended(session_id).then_some(Refusal::NoQuorum);
+            match (verdict.err().or(suspension), &self.entries[session_id]) {
+                (Some(Refusal::NoQuorum), _)
+                    if !self.outage.is_word_due(moment.now, session_id) => {}
+                (Some(reason), _) => self.refuse(moment, session_id, reason, connections),
+                (None, Some(Entry::Admitted(session))) => {
+                    self.lulls[session_id] = session.lull(moment.now).unwrap_or_default();
+                }
+                (None, _) => {}
             }
         }
     }
@@ -171,16 +183,21 @@ impl SessionTable {
                     shared: &self.shared,
                     fleet_view: &self.fleet_view,
                     strain: self.strain,
+                    time: connections.time_of_day(),
+                    sealing_keys: &self.sealing_keys,
                 };
                 let (address, time) =
                     (address_of(session_id, connections), connections.time_of_day());
-                session.standing(context, time)?;
+                session.standing(context)?;
                 session.note_last_heard(moment.now, || connections.last_heard(session_id));
-                if may_be_stale(&self.fleet_view, connections) && session.needs_unicast(moment.now)
-                {
+                let is_stale = may_be_stale(&self.fleet_view, connections);
+                if is_stale && session.needs_unicast(moment.now) {
                     return Err(Refusal::NoQuorum);
                 }
                 let tell: Tell<'_> = &mut |message| connections.tell(session_id, &message);
+                if !is_stale {
+                    session.offer_owed_tickets(tell);
+                }
                 session.identity.warn_of_expiry(time, tell);
                 // Multiples of the golden ratio spread evenly, however many there are.
                 let turn = (session_id as f64 * 0.618_033_988_749_895).fract() as f32;

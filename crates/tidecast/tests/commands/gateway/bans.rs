@@ -148,9 +148,7 @@ fn a_slice_gets_503_from_a_fleet_that_has_filled_since_it_answered() {
     });
 }
 
-/// A known issue.
 #[test]
-#[should_panic(expected = "the renewal was turned away")]
 fn a_headers_token_can_be_renewed_in_a_full_fleet() {
     in_private_network(|| {
         let (work, _edge) = with_one_edge("max_connections = 1");
@@ -164,8 +162,14 @@ fn a_headers_token_can_be_renewed_in_a_full_fleet() {
         let _has_the_only_place =
             gateway.begin("slow", &["-r", "1-", "-H", "Priority: u=0", "-H", &first]);
         let status = gateway.request("slow", &["--head", "-H", &renewal]).status;
-        assert!([200, 503].contains(&status), "the token got {status}");
         assert_eq!(status, 200, "the renewal was turned away");
+        // Its claims are a renewal's, and its signature is another token's.
+        let later = work.run("token --fleet fleet den --valid-for 3h");
+        let (claims, signature) =
+            (later.rsplit_once('.').unwrap().0, first.rsplit_once('.').unwrap().1);
+        let forged = format!("Authorization: Bearer {claims}.{signature}");
+        assert_ne!(gateway.request("slow", &["--head", "-H", &forged]).status, 200);
+        assert_eq!(gateway.metric("cut_responses_total"), 0);
     });
 }
 
