@@ -61,13 +61,11 @@ pub fn evict(file: &File, offset: u64, length: usize) -> io::Result<()> {
     }
 }
 
-/// Whether it has all of a file of this length. It also says so of one that this user may not write.
-pub fn holds(file: &File, length: u64) -> bool {
+/// Whether it has at least half of a file of this length. It also says so of one that this user may not write.
+pub fn holds_most(file: &File, length: u64) -> bool {
     const STEP: u64 = 64 << 20;
-    (0..length).step_by(STEP as usize).all(|offset| {
-        let length = STEP.min(length - offset) as usize;
-        cached_pages(file, offset, length) == length.div_ceil(PAGE)
-    })
+    let cached = |offset| cached_pages(file, offset, STEP.min(length - offset) as usize) as u64;
+    2 * (0..length).step_by(STEP as usize).map(cached).sum::<u64>() >= length.div_ceil(PAGE as u64)
 }
 
 /// It is 0 for a file that can't be mapped, and all for one that this user may not write.

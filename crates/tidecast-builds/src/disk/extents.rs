@@ -1,6 +1,7 @@
 //! Asks a file system where a file's blocks are.
 
 use std::fs::File;
+use std::os::fd::AsFd;
 
 use rustix::ioctl::{Opcode, Updater, ioctl, opcode};
 
@@ -35,6 +36,12 @@ struct Extent {
 /// Where its first block is on the disk, or 0 if the file system can't tell.
 pub fn first_place(file: &File) -> u64 {
     ask(file, 0, &mut Request { room: 1, ..Request::default() }).first().map_or(0, |it| it.physical)
+}
+
+/// On ext4 no file shares blocks, which spares an update several looks at each one that it changes.
+pub fn can_be_shared(folder: impl AsFd) -> bool {
+    const EXT4: u32 = 0xef53;
+    !rustix::fs::fstatfs(folder).is_ok_and(|system| system.f_type as u32 == EXT4)
 }
 
 /// Whether it shares any, as after `cp` or a snapshot on XFS or Btrfs. A file system that can't tell shares none.

@@ -328,7 +328,8 @@ impl Disk for Folder {
     }
 
     fn shares_blocks(&mut self, path: &str) -> bool {
-        self.open_file(path, false).is_ok_and(|file| extents::are_shared(&file))
+        extents::can_be_shared(self.parents.top())
+            && self.open_file(path, false).is_ok_and(|file| extents::are_shared(&file))
     }
 
     fn list(&mut self, path: &str) -> Result<Vec<String>> {
@@ -361,7 +362,8 @@ impl Disk for Folder {
     }
 
     fn is_cached(&mut self, path: &str, length: u64) -> bool {
-        self.is_local && self.file(path, false).is_ok_and(|file| page_cache::holds(file, length))
+        self.is_local
+            && self.file(path, false).is_ok_and(|file| page_cache::holds_most(file, length))
     }
 
     fn prove(&mut self, path: &str) -> Result<Option<Proven>> {

@@ -23,7 +23,7 @@ pub trait Disk {
     fn read(&mut self, path: &str, offset: u64, buffer: &mut [u8]) -> Result<()>;
     /// Has the disk begin to read these bytes into its cache, and does not wait.
     fn will_read(&mut self, _path: &str, _range: Range<u64>) {}
-    /// Whether all of a file of this length is in a cache that no other machine, and no other spelling, can bypass.
+    /// Whether most of a file of this length is in a cache that no other machine, and no other spelling, can bypass.
     fn is_cached(&mut self, _path: &str, _length: u64) -> bool {
         false
     }

@@ -15,7 +15,7 @@ const USUAL_DISK: f64 = 150e6;
 const STAGING_COST: f64 = 3.0;
 /// What is assumed counts for as much as this many seconds of evidence.
 const PRIOR_S: f64 = 0.1;
-/// The time left is told once the line has been watched for this long, if it is needed.
+/// The time left is told once the line or the staging has been watched for this long, if a download is left.
 const ENOUGH_S: f64 = 1.0;
 /// Stands for the last syncs, and keeps the figure from reaching the end before they have.
 const CLOSING_S: f64 = 0.1;
@@ -115,8 +115,12 @@ impl Estimate {
             return Some(Duration::ZERO);
         }
         let left = self.last?.left;
-        let is_line_known = self.line.seconds >= ENOUGH_S && self.line.bytes >= 1.0;
-        let is_known = left.line == 0 || is_line_known;
+        let is_known = match self.line.seconds >= ENOUGH_S {
+            _ if left.line == 0 => true,
+            true => self.line.bytes >= 1.0,
+            // A slow disk may never let the line show its speed.
+            false => self.staging.seconds >= ENOUGH_S,
+        };
         Duration::try_from_secs_f64(self.seconds_for(left)).ok().filter(|_| is_known)
     }
 
@@ -216,6 +220,19 @@ mod tests {
         run.expect(0.5, 200.0);
         run.go(100, Limit::Line, MB);
         run.expect(0.75, 100.0);
+    }
+
+    #[test]
+    fn a_disk_that_holds_the_line_up_gives_the_time() {
+        let mut run = Run::new(MB, 0);
+        (run.sample.left.beside, run.sample.limit) = (100 * MB, Limit::Disk);
+        for _ in 0..=50 {
+            run.estimate.update(run.sample);
+            let Sample { at, done, left, .. } = &mut run.sample;
+            (*at, done.beside, left.beside) =
+                (*at + Duration::from_secs(1), done.beside + MB, left.beside - MB);
+        }
+        run.expect(0.5, 50.0);
     }
 
     #[test]

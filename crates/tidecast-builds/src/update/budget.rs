@@ -18,7 +18,7 @@ use crate::error::{Error, Result, cant};
 use crate::manifest::{Entry, Manifest, PIECE};
 
 /// The room that an entry or a piece takes in folders, two journals and the record, but for its path.
-const BOOKKEEPING: u64 = 160;
+pub const BOOKKEEPING: u64 = 160;
 /// The files and folders of an update itself, such as its journal.
 const OWN_ENTRIES: u64 = 16;
 /// An update begins only with this much to spare, so that it still fits if it is cut short.

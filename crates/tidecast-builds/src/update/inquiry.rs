@@ -3,9 +3,10 @@
 use std::sync::Arc;
 
 use super::Update;
+use super::budget::BOOKKEEPING;
 use super::needs::Needs;
 use super::outlook::{Need, Plan};
-use super::room::{bytes_of, margin};
+use super::room::{DISK_BLOCK, bytes_of, margin};
 use super::route::decode_manifest;
 use super::source::fetch_one;
 use super::supply::Title;
@@ -13,7 +14,7 @@ use super::work::JOURNAL;
 use crate::disk::{Disk, FileStat, Stat, Walk};
 use crate::error::Result;
 use crate::index::Patch;
-use crate::manifest::{Entry, Manifest, PieceHash, join};
+use crate::manifest::{Entry, Manifest, PIECE, PieceHash, join};
 
 /// What a folder lacks of the wanted build.
 struct Lack {
@@ -101,7 +102,10 @@ impl Update<'_> {
             let growth = (largest + lack.unfreed).saturating_sub(base.size()) + lack.in_transit;
             // With no old bytes to read, nothing is stored.
             let stored = if base.size() == 0 { 0 } else { plan.download_bytes };
-            plan.room_bytes = stored + growth + margin(index.size);
+            // A build on the way, or one that was given up, may differ by more than the two ends do.
+            let is_direct = patches.len() <= 1 && !is_unfinished;
+            let most = if is_direct { room_beside(&lack, &target) } else { u64::MAX };
+            plan.room_bytes = stored + growth + margin(index.size).min(most);
         }
         self.deduct_stored(&mut plan, patches)?;
         Ok(plan)
@@ -224,4 +228,17 @@ impl Update<'_> {
         plan.room_bytes = plan.room_bytes.saturating_sub(stored + staged).max(least);
         Ok(())
     }
+}
+
+/// The most that an update takes if it frees nothing: each new piece twice, and its books, with some to spare.
+fn room_beside(lack: &Lack, target: &Manifest) -> u64 {
+    let room = |entry: Entry| {
+        let new = bytes_of(entry, |piece| lack.is_lacking[piece]);
+        // Only a file that has bytes is known not to be new.
+        let blocks = if new > 0 || entry.kind.size() == 0 { 2 * DISK_BLOCK } else { 0 };
+        let books =
+            (1 + entry.piece_numbers().len() as u64) * BOOKKEEPING + 4 * entry.path.len() as u64;
+        2 * new + blocks + books
+    };
+    target.entries().map(room).sum::<u64>() + 2 * PIECE
 }

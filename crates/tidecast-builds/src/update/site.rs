@@ -260,7 +260,7 @@ impl<'a> Site<'a> {
         files.chunks(AT_ONCE).try_for_each(|files| self.fresh_hashes_of_all(files).map(drop))
     }
 
-    /// Hashes a file from the cache, if that has it all, and returns whether it did. That shows what was written to it,
+    /// Hashes a file through the cache, if that has most of it, and returns whether it did. That shows what was written to it,
     /// and not what the disk has, so it is only for a file that is about to go.
     pub fn read_from_cache(&mut self, path: &str, found: FileStat) -> Result<bool> {
         if !self.disk.is_cached(path, found.size) {

@@ -299,6 +299,10 @@ impl Disk for MemoryDisk {
         })
     }
 
+    fn is_known_to_punch(&self) -> bool {
+        !self.has_no_holes && !self.moves_by_copy
+    }
+
     fn user_of(&mut self, files: &[&str]) -> Option<User> {
         let path =
             files.iter().find(|it| self.inode(it).is_some_and(|it| self.in_use.contains(&it)))?;

@@ -34,6 +34,8 @@ fn a_plan_says_what_the_update_then_downloads_and_reads_no_file() {
             (Some(studio.indexes[0].build), studio.indexes[2].build)
         );
         assert_eq!(plan.changed_bytes, 2 * (MIB as u64 + 50_000));
+        // A small change needs no share of the whole game.
+        assert!(patches == 2 || plan.room_bytes < plan.download_bytes + 7 * MIB as u64);
         let costs = player.get_exactly(&studio, 2);
         assert_eq!(plan.download_bytes, costs.downloaded() + costs.fetched);
         let plan = player.try_plan(&studio, 2).unwrap();

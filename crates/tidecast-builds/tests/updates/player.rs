@@ -274,6 +274,10 @@ impl<D: Disk> Disk for Shared<'_, '_, D> {
         self.0.borrow_mut().disk.room()
     }
 
+    fn is_known_to_punch(&self) -> bool {
+        self.0.borrow().disk.is_known_to_punch()
+    }
+
     fn user_of(&mut self, files: &[&str]) -> Option<User> {
         self.0.borrow_mut().disk.user_of(files)
     }
