@@ -1,7 +1,5 @@
 //! How a message goes on a stream.
 
-use minicbor::{Decode, Encode};
-
 use super::{
     Addition, KIND_BLOCK, KIND_COASTING, KIND_HASHES, KIND_OWN, KIND_RESEQUENCING, Message,
 };

@@ -35,6 +35,6 @@ proptest! {
 #[test]
 fn a_length_past_the_limit_is_an_error_before_the_body_arrives() {
     let mut wire = Vec::new();
-    varint::put(&mut wire, MAX_REQUEST_LEN as u64 + 1);
+    crate::varint::put(&mut wire, MAX_REQUEST_LEN as u64 + 1);
     assert!(ToEdge::decode(&mut &wire[..], MAX_REQUEST_LEN).is_err());
 }
