@@ -44,6 +44,10 @@ impl Client {
                     match within(TRANSFER_WAIT, sent).await {
                         Ok(fed) => return Ok(fed),
                         Err(Failure::Refused(cause)) => return Err(Error::Refused(cause)),
+                        // The leader takes no feed until every edge can.
+                        Err(Failure::Incompatible(cause)) => {
+                            return Err(Error::Incompatible(format!("edge {edge}: {cause}")));
+                        }
                         Err(Failure::Silent(_)) if cause.is_some() => {}
                         Err(failure) => cause = Some(format!("edge {edge}: {failure}")),
                     }
