@@ -613,3 +613,4 @@ Each entry says how a bug showed, what caused it, what was tried and what the fi
 | [1720](bug-1720-older-map-readmits-a-relay.md) | An older command's map kept a dropped relay in after a fork |
 | [1680](bug-1680-staged-patch-was-asked-for-again.md) | A patch that was all staged needed its room again |
 | [1702](bug-1702-wrong-plans.md) | A plan called an old folder up to date, and asked for too little room |
+| [1681](bug-1681-gaps-were-counted-twice.md) | On exFAT, a killed install no longer fitted |

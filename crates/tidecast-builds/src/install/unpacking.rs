@@ -165,7 +165,7 @@ impl Durable for Staging {
     }
 
     fn room_needed(&self, _: &Layout) -> u64 {
-        self.unpacker.room_needed()
+        self.unpacker.new_room_needed()
     }
 }
 

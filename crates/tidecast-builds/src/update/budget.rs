@@ -34,6 +34,8 @@ pub struct Budget {
     spare: u64,
     /// The part of the reserve that its journal and the names of its staged files may have taken by then.
     spent: u64,
+    /// The room that missing pieces have already, in the gaps of staged files on a disk without holes.
+    pub in_gaps: u64,
     /// The files, folders and links that are still to be made.
     entries: u64,
     room: Room,
@@ -79,11 +81,16 @@ impl Budget {
         if room.moves_by_copy {
             reserve += longest_moved(site, survey, target)?;
         }
+        let mut in_gaps = 0;
         if room.can_punch {
             let applied = gains[1..].iter_mut().zip(batches.iter().flat_map(|it| &it.needs.places));
             applied.for_each(|(gain, frame)| *gain += frame.end - frame.start);
         } else {
             // The gaps between staged pieces take room too.
+            for file in survey.wrong(target) {
+                let is_missing = |piece: usize| !survey.is_kept[piece] && !is_staged[piece];
+                in_gaps += bytes_in_gaps(site, (&route.work, file), is_missing)?;
+            }
             for leg in route.on_the_way().iter().filter(|_| !batches.is_empty()) {
                 let gaps =
                     leg.build.files().map(|it| (bytes_of(it, |at| leg.is_unchanged[at]), it));
@@ -98,6 +105,7 @@ impl Budget {
             reserve,
             spare,
             spent: bookkeeping / 2,
+            in_gaps,
             entries,
             room,
         })
@@ -111,13 +119,15 @@ impl Budget {
         self.check_fits(schedule.peak, has_begun).map(|()| schedule)
     }
 
-    /// Fails unless the disk has room for the reserve and so many bytes more.
+    /// Fails unless the disk has room for the reserve, and for so many bytes of missing pieces.
     pub fn check_fits(&self, bytes: u64, has_begun: bool) -> Result<()> {
         let (spare, own_entries) = if has_begun { (0, 0) } else { (self.spare, OWN_ENTRIES) };
         let Room { free, entries, .. } = self.room;
         let lacking = entries.map_or(0, |free| (self.entries + own_entries).saturating_sub(free));
         let spent = if has_begun { self.spent } else { 0 };
-        match (bytes + self.reserve + spare - spent).saturating_sub(free) {
+        match (bytes.saturating_sub(self.in_gaps) + self.reserve + spare - spent)
+            .saturating_sub(free)
+        {
             0 if lacking == 0 => Ok(()),
             0 => {
                 let why = format!("the disk needs {lacking} more inodes");
@@ -171,6 +181,22 @@ fn longest_moved(site: &mut Site, survey: &Survey, target: &Manifest) -> Result<
     Ok(longest)
 }
 
+/// The bytes of those of a file's pieces that count, and whose room its staged file has taken for lack of holes.
+fn bytes_in_gaps(
+    site: &mut Site,
+    (work, file): (&Work, Entry),
+    counts: impl Fn(usize) -> bool,
+) -> Result<u64> {
+    if file.piece_numbers().len() < 2 {
+        return Ok(0);
+    }
+    let Some(Stat::File(staged)) = site.disk.stat(&work.staged(file))? else { return Ok(0) };
+    // NFS may have holes that it can't punch.
+    let taken = if staged.allocated >= staged.size { staged.size } else { 0 };
+    let pieces = file.pieces().filter(|piece| counts(piece.number) && piece.end() <= taken);
+    Ok(pieces.map(|piece| piece.len as u64).sum())
+}
+
 fn room_to_commit(
     (site, survey): (&mut Site, &Survey),
     (target, work, is_staged): (&Manifest, &Work, &[bool]),
@@ -188,14 +214,11 @@ fn room_to_commit(
         match reclaim.has(&old) || can_punch && may_write && is_mended {
             true => moved += if is_mended { rest } else { kept },
             false => {
-                // With no holes, the gaps between its staged pieces have their room already.
-                let taken = match site.disk.stat(&work.staged(entry))? {
-                    Some(Stat::File(staged)) if !can_punch => staged.allocated.min(staged.size),
-                    _ => 0,
-                };
-                let gaps = taken.saturating_sub(bytes_of(entry, |it| is_staged[it]));
-                let unstaged = bytes_of(entry, |it| survey.is_kept[it] && !is_staged[it]);
-                copied += unstaged.saturating_sub(gaps);
+                let is_unstaged = |piece: usize| survey.is_kept[piece] && !is_staged[piece];
+                copied += bytes_of(entry, is_unstaged);
+                if !can_punch {
+                    copied -= bytes_in_gaps(site, (work, entry), is_unstaged)?;
+                }
             }
         }
     }

@@ -263,7 +263,8 @@ impl<'a, 's> Transaction<'a, 's> {
         // Once some has arrived, to store the title instead would be to fetch that again. Rows can make way.
         let is_begun = held > 0 || self.staged.last().is_some_and(|it| it.contains(&true));
         let scratch = if may_free && !is_begun { scratch_for(&title.part) } else { 0 };
-        self.budget(survey, &[])?.check_fits(pieces + scratch, self.journal.notes.is_binding)?;
+        let budget = self.budget(survey, &[])?;
+        budget.check_fits(pieces + scratch, self.journal.notes.is_binding)?;
         let base = &self.route.base;
         let old = (Some(&title.part) != self.full).then(|| {
             let places = base.files().map(|file| (file, survey.old(self.site, file.path)));
@@ -274,7 +275,17 @@ impl<'a, 's> Transaction<'a, 's> {
         let (part, table) = (title.part.clone(), title.table.clone());
         let has_holes = self.site.disk.room()?.can_punch;
         let useful = Needs::new(&table, &build, |piece| !survey.is_kept[piece]).places;
-        Ok(Stager { part, table, build, needs, useful, old, work, has_holes })
+        Ok(Stager {
+            part,
+            table,
+            build,
+            needs,
+            useful,
+            old,
+            work,
+            has_holes,
+            in_gaps: budget.in_gaps,
+        })
     }
 
     /// Sees to it that frames are stored for every piece that is missing.

@@ -134,6 +134,11 @@ impl Unpacker {
         lock(&self.state).room_needed
     }
 
+    /// The same, less what the gaps of their files had taken when it began.
+    pub fn new_room_needed(&self) -> u64 {
+        self.room_needed().saturating_sub(self.stager.in_gaps)
+    }
+
     /// Takes proven bytes of the title, and unpacks the frames that they complete. It ignores those that it does not
     /// need. After a failure it can be given the same again.
     ///

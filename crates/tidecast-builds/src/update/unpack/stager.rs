@@ -29,6 +29,8 @@ pub struct Stager {
     pub work: Work,
     /// Whether a file can have its length before it has its bytes, and take no room for that.
     pub has_holes: bool,
+    /// If not, the room that earlier runs have taken for the needed pieces in that way.
+    pub in_gaps: u64,
 }
 
 pub struct OldBuild {
