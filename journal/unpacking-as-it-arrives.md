@@ -42,7 +42,7 @@ These are single runs of `tidecast-bench folder`, with one core for the console,
 
 The fourth column also has two smaller changes: decodes no longer wait for the sync of the generation before, and only two threads take spans. The profiles of `debian` tell them apart.
 
-| Seconds after the last packet | Unpacking | With those changes | The limit |
+| Seconds after the last packet | Unpacking | With those changes | The limit, estimated |
 |---|---|---|---|
 | NVMe: decoding and unpacking the last fifth | 2.8 | 1.6 | 1.2 of CPU |
 | NVMe: reading back and naming 28,042 files | 3.8 | 3.3 | 0.7 of the drive, and 2.9 of CPU |
@@ -52,10 +52,22 @@ The fourth column also has two smaller changes: decodes no longer wait for the s
 
 ## What stands in the way
 
-A game of many small files misses 1.1 times a file on a fast SSD, since its end is all CPU time. Of the 2.9 s above, 0.7 are BLAKE3, 0.6 are renames, 0.4 are opening and asking, and about 1.2 are the six times that each file is looked at, with their bookkeeping. `debian` is also 19% longer than its title, all of which is written and read back.
+A game of many small files misses 1.1 times a file on a fast SSD, since its end is all CPU time. Of the 2.9 s above, 0.7 are BLAKE3, 0.6 are renames, about 0.4 are opening and asking, and the rest are the six times that each file is looked at, with their bookkeeping. `debian` is also 19% longer than its title, all of which is written and read back.
 
 - **Staging a first install in its true tree,** and moving only the top folders, would save about 0.9 s of those 4.9. It needs moves of folders on every kind of disk, and a second way to resume. I did not build it.
 - **The last of five parts is decoded after the last packet,** for a file too. Ten parts would halve that wait.
+
+## Folders in the lab and the simulation
+
+`tidecast-disk` now takes a kind of folder, `packs` or `loose-files`. It makes the calls of one file, and adds the folder's other bytes, its fragments, and CPU time for each byte and each file. Those times are 0.7 of the busy machine's, the same share as the model's older time for solving. It does not tell writes through the cache from direct ones, and nothing counts its calls against the real ones.
+
+| Stretch, simulated at 1.75 GB | A file | `packs` | `loose-files` | `debian`, measured above |
+|---|---|---|---|---|
+| 940, NVMe | 1.26 | 1.26 | 1.37 | 1.55 |
+| 940, SATA | 1.56 | 1.56 | 1.66 | 1.89 |
+| 300, hard disk | 1.64 | 1.65 | 1.79 | 1.77 |
+
+It fits the hard disk. It flatters SSDs, where the real core also has to receive.
 
 ## What went wrong
 
@@ -64,3 +76,4 @@ A game of many small files misses 1.1 times a file on a fast SSD, since its end 
 - **A disk with exactly the room that the error had named filled up again,** since a frame is briefly there as both fragments and pieces. A full disk now brings on a sync, which frees spent fragments, and one more try.
 - **Most of my first crash test's kills came before the first byte,** while names were being tried. It now counts the kills that leave some of the title saved and some lacking.
 - **[A patch that was all staged needed its room again.](bugs/bug-1680-staged-patch-was-asked-for-again.md)**
+- **[On exFAT, a killed install no longer fitted.](bugs/bug-1681-gaps-were-counted-twice.md)**
