@@ -225,6 +225,12 @@ impl Download {
         Self { on_one_thread: true, ..self.decoding_threads(NonZero::<usize>::MIN) }
     }
 
+    /// Has edges count it as no download, like a repair, since its sink takes only some of the title.
+    #[doc(hidden)]
+    pub fn uncounted(self) -> Self {
+        Self { is_repairing: true, ..self }
+    }
+
     /// A handle for other threads.
     pub fn control(&self) -> Control {
         self.control.clone()

@@ -234,7 +234,12 @@ impl Source for Fleet<'_> {
     }
 
     fn fetch(&mut self, part: &Part, ranges: &[Range<u64>]) -> Result<Vec<Vec<u8>>> {
-        let mut transfer = self.spawn_part(part, false, filling(RangeSink::new(ranges)))?;
+        let (is_whole, fill) =
+            (ranges.first() == Some(&(0..part.length)), filling(RangeSink::new(ranges)));
+        let job = move |download: Download, events: &mut dyn FnMut(Event)| {
+            fill(if is_whole { download } else { download.uncounted() }, events)
+        };
+        let mut transfer = self.spawn_part(part, false, job)?;
         let all = self.collect(&mut transfer)?.bytes;
         all.iter().zip(ranges).try_for_each(|(bytes, range)| check_length(bytes.len(), range))?;
         Ok(all)

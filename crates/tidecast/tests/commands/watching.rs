@@ -2,6 +2,8 @@
 
 use std::fs;
 use std::process::Command;
+use std::thread;
+use std::time::Duration;
 
 use rustix::process::{Signal, geteuid, kill_process};
 use serde_json::{Value, json};
@@ -110,6 +112,8 @@ fn a_build_is_not_shown_as_finished_when_only_its_index_is() {
         title["label"].as_str().is_some_and(|it| it.starts_with("game: its download of "))
     };
     wait_for("the full title", || is_part(&titles()[0]));
+    // Its manifest is fetched first, and that is no finished download either.
+    thread::sleep(Duration::from_secs(4));
     assert_eq!((&titles()[0]["completed"], &titles()[1]), (&json!(0), &Value::Null));
 }
 
