@@ -12,7 +12,8 @@ use tidecast_wire::time::Time;
 
 /// A quarter of a second at 1 Gbit/s. Blocks already asked of the edge come on top.
 const PAUSE_BYTES: usize = 32 << 20;
-const RESUME_BYTES: usize = PAUSE_BYTES / 4;
+/// A slow disk is given at most half as much in that time, and its rows have more memory of their own.
+const SLOW_PAUSE_BYTES: usize = 12 << 20;
 /// How long a cap lasts. That doubles with each pause, less a quarter of the time without a cap.
 const HOLD: RangeInclusive<Duration> = Duration::from_millis(500)..=Duration::from_secs(8);
 
@@ -20,6 +21,7 @@ const HOLD: RangeInclusive<Duration> = Duration::from_millis(500)..=Duration::fr
 #[derive(Default)]
 pub struct Backlog {
     bytes: usize,
+    is_disk_slow: bool,
     state: State,
     hold: Duration,
     /// When the last cap ended, or would have.
@@ -43,9 +45,13 @@ enum State {
 }
 
 impl Backlog {
+    pub fn set_slow_disk(&mut self, is_slow: bool) {
+        self.is_disk_slow = is_slow;
+    }
+
     pub fn queued(&mut self, bytes: usize) {
         self.bytes += bytes;
-        if self.bytes > PAUSE_BYTES && !self.is_paused() {
+        if self.bytes > self.pause_bytes() && !self.is_paused() {
             self.state = State::Stuck;
         }
     }
@@ -54,7 +60,7 @@ impl Backlog {
         self.bytes -= written;
         self.state = match self.state {
             State::Stuck => State::Draining { since: now, bytes: 0 },
-            State::Draining { since, bytes } if self.bytes <= RESUME_BYTES => {
+            State::Draining { since, bytes } if self.bytes <= self.pause_bytes() / 4 => {
                 let hold = (2 * self.hold).saturating_sub((since - self.capped_until) / 4);
                 self.hold = hold.clamp(*HOLD.start(), *HOLD.end());
                 self.capped_until = now + self.hold;
@@ -78,6 +84,10 @@ impl Backlog {
 
     pub fn cap_bps(&self) -> Option<u64> {
         if let State::Capped { bps } = self.state { Some(bps) } else { None }
+    }
+
+    fn pause_bytes(&self) -> usize {
+        if self.is_disk_slow { SLOW_PAUSE_BYTES } else { PAUSE_BYTES }
     }
 }
 

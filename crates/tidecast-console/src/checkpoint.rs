@@ -10,6 +10,7 @@ use std::{fs, io, mem};
 
 use tidecast_threads::{Stack, Task, spawn};
 use tidecast_wire::code::HashList;
+use tidecast_wire::pool::Pool;
 
 use crate::room::is_out_of_room;
 use crate::{
@@ -320,6 +321,19 @@ impl Scratch for CheckpointedScratch {
         self.file.read_on(generation, threads, each)
     }
 
+    fn pool(&self) -> Option<Pool> {
+        self.file.pool()
+    }
+
+    fn hand_over(
+        &self,
+        generation: Generation,
+        threads: &Threads<'_>,
+        each: &EachBatch<'_>,
+    ) -> io::Result<bool> {
+        self.file.hand_over_unwritten(generation, threads, each)
+    }
+
     fn discard(&self, generation: Generation) -> io::Result<()> {
         self.file.discard(generation)
     }
@@ -362,7 +376,7 @@ impl Scratch for CheckpointedScratch {
         let in_all = need.in_all.min(self.shared.blocks.room_needed(&self.layout));
         let need = Need { now: need.now.min(in_all), in_all, ..*need };
         if !self.file.is_in_the_way(&need)? {
-            return Ok(need.decoded.is_some_and(|solved| self.file.drop_unwritten(solved)));
+            return Ok(false);
         }
         self.shared.await_frees(0);
         self.file.give_way(&need)

@@ -33,6 +33,12 @@ impl DecodedGeneration<'_> {
         self.solved.prove(span, buffer)
     }
 
+    /// Says that one of [`Self::spans`] is not needed again, so that its memory can take rows that
+    /// arrive. After the first call, only those of them that have not been released may be proven.
+    pub fn release(&self, span: u32) {
+        self.solved.release(span);
+    }
+
     /// Calls `work` on each of the decoding threads at once, and waits for them all. Each gets a
     /// buffer of 1 MiB that starts on a page of memory. `work` must not call this again.
     pub fn spread(&self, work: &(dyn Fn(&mut [u8]) + Sync)) {
@@ -45,9 +51,14 @@ impl DecodedGeneration<'_> {
         (self.is_stopped)()
     }
 
-    /// Gives `store` each of [`Self::spans`] that is not spoiled, on all threads, and returns those.
+    /// Gives `store` each of [`Self::spans`] that is not spoiled, on all threads, and returns
+    /// those. It releases them all.
     pub fn for_each_span(&self, store: &StoreSpan<'_>) -> io::Result<Vec<u32>> {
-        let prove: &ProveSpan<'_> = &|span, buffer| self.prove(span, buffer);
+        let prove: &ProveSpan<'_> = &|span, buffer| {
+            let proven = self.prove(span, buffer);
+            self.release(span);
+            proven
+        };
         store_spans(self.spans, self.threads, self.is_stopped, prove, store)
     }
 }

@@ -9,7 +9,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use rustix::process::{Resource, getrlimit};
 use tidecast_net::{KernelSockets, Network, Sockets, now};
 use tidecast_profile::FLEET_SERVER_NAME;
-use tidecast_receiver::{Client, Config, Failure};
+use tidecast_receiver::{Client, Config, DiskSpeed, Failure};
 use tidecast_wire::message::ALPN;
 
 use crate::application::{Application, Jobs};
@@ -210,6 +210,13 @@ impl Download {
     /// A [`FileSink`](crate::FileSink) does so by itself with the file that it replaces.
     pub fn reusing(mut self, old_version: Arc<dyn BlockReader>) -> Self {
         self.settings.old_versions.push(old_version);
+        self
+    }
+
+    /// For the lab, whose disks are models that may be scaled down, and so can't be timed.
+    #[doc(hidden)]
+    pub fn on_disk_of_speed(mut self, speed: Option<DiskSpeed>) -> Self {
+        self.settings.disk_speed = speed;
         self
     }
 

@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use tidecast_net::{Socket, now};
-use tidecast_receiver::{Client, LineUse, Output, Turn, WORTH_TELLING};
+use tidecast_receiver::{Client, DiskSpeed, LineUse, Output, Turn, WORTH_TELLING};
 use tidecast_wire::message::LEAST_ALLOWED_BPS;
 use tidecast_wire::time::Time;
 
@@ -479,9 +479,7 @@ impl<'a> Driver<'a> {
                 }
                 self.shortcut = Shortcut::to(inventory.scratch);
                 self.client.resume(inventory.holdings);
-                if let Some(write_rate) = inventory.disk_rate {
-                    self.client.set_disk_speed(speed_of(write_rate));
-                }
+                self.note_disk_speed(inventory.disk_speed);
                 self.client.have_rows(&[], inventory.changed);
             }
             Done::Searched(inventory) => {
@@ -502,9 +500,7 @@ impl<'a> Driver<'a> {
                 self.client.recycle_row(row);
             }
             Done::Decoded { generation, outcome, disk_rate } => {
-                if let Some(write_rate) = disk_rate {
-                    self.client.set_disk_speed(speed_of(write_rate));
-                }
+                self.note_disk_speed(disk_rate.map(speed_of));
                 self.decodes -= 1;
                 self.client.decoded(now(), generation, outcome);
             }
@@ -514,6 +510,13 @@ impl<'a> Driver<'a> {
             }
             // The application has the error itself.
             Done::Halted => self.outcome = Some(Err(Error::Cancelled)),
+        }
+    }
+
+    fn note_disk_speed(&mut self, speed: Option<DiskSpeed>) {
+        if let Some(speed) = speed {
+            self.backlog.set_slow_disk(speed.is_slow);
+            self.client.set_disk_speed(speed);
         }
     }
 

@@ -10,11 +10,11 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use tidecast_receiver::Holdings;
+use tidecast_receiver::{DiskSpeed, Holdings};
 use tidecast_wire::code::{Coding, Decoded, HashList, ROW_BYTES};
 use tidecast_wire::ids::BlockIndex;
 
-use crate::disk_speed::{Doubt, SLOW_DISK};
+use crate::disk_speed::{Doubt, SLOW_DISK, speed_of};
 use crate::room::{is_disk_full, is_out_of_room};
 use crate::scratch::temporary;
 use crate::worker::{Inputs, Order, Task, Wake, Worker, Yield};
@@ -34,11 +34,19 @@ pub struct Settings {
     pub threads: usize,
     pub extra_memory: usize,
     pub old_versions: Vec<Arc<dyn BlockReader>>,
+    /// What the application has stated, in place of a timed write.
+    pub disk_speed: Option<DiskSpeed>,
 }
 
 impl Default for Settings {
     fn default() -> Self {
-        Self { uses_channels: true, threads: THREADS, extra_memory: 0, old_versions: Vec::new() }
+        Self {
+            uses_channels: true,
+            threads: THREADS,
+            extra_memory: 0,
+            old_versions: Vec::new(),
+            disk_speed: None,
+        }
     }
 }
 
@@ -61,6 +69,7 @@ pub struct Storage {
     scratch: Option<Arc<dyn Scratch>>,
     takes_rows: bool,
     disk_rate: Option<u64>,
+    stated_speed: Option<DiskSpeed>,
     doubt: Doubt,
     extra_memory: usize,
     /// The bytes of blocks that may still be copied to the scratch space before any row has come.
@@ -85,8 +94,8 @@ pub struct Inventory {
     /// Blocks that differ from the version of some of the rows.
     pub changed: Vec<BlockIndex>,
     pub takes_rows: bool,
-    /// The bytes a second that the disk writes, if that was measured.
-    pub disk_rate: Option<u64>,
+    /// The disk's speed, if that was stated or measured.
+    pub disk_speed: Option<DiskSpeed>,
     /// For [`Scratch::try_keep`].
     pub scratch: Option<Weak<dyn Scratch>>,
 }
@@ -152,6 +161,7 @@ impl Storage {
             scratch,
             takes_rows,
             disk_rate,
+            stated_speed: settings.disk_speed,
             doubt: Doubt::default(),
             extra_memory: settings.extra_memory,
             early_copies: layout.length() / 8,
@@ -177,9 +187,10 @@ impl Storage {
     pub fn inventory(&self) -> Inventory {
         let spans = self.scratch.iter().flat_map(|scratch| scratch.all_changed_spans());
         let changed = spans.flat_map(|span| self.coding.blocks_in(span)).collect();
-        let Self { takes_rows, disk_rate, .. } = *self;
+        let (takes_rows, disk_speed) =
+            (self.takes_rows, self.stated_speed.or(self.disk_rate.map(speed_of)));
         let scratch = self.scratch.as_ref().map(Arc::downgrade);
-        Inventory { holdings: self.holdings(), changed, takes_rows, disk_rate, scratch }
+        Inventory { holdings: self.holdings(), changed, takes_rows, disk_speed, scratch }
     }
 
     /// Whether channels are of any use to it.

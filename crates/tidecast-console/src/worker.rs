@@ -13,6 +13,7 @@ use tidecast_wire::ids::BlockIndex;
 use tidecast_wire::pages::Pages;
 
 use crate::decoded::{ProveSpan, Work, store_spans};
+use crate::room::is_out_of_room;
 use crate::{
     BlockReader, DecodedGeneration, Generation, Layout, Need, ProvenBlock, Scratch, SpanWriter,
     lock,
@@ -167,14 +168,20 @@ impl Drop for Worker {
 
 impl Shift {
     fn run(self, queue: &Receiver<Task>) {
-        let mut decoder = Decoder::new(&self.inputs.layout, self.inputs.hashes.clone());
+        let pool = self.inputs.scratch.as_ref().and_then(|it| it.pool()).unwrap_or_default();
+        let mut decoder = Decoder::in_pool(&self.inputs.layout, self.inputs.hashes.clone(), pool);
         for task in queue.iter().take_while(|_| !self.is_stopped()) {
             let last = match task {
                 Task::Decode { order, held, old_versions } => {
                     let used_blocks = !held.is_empty();
                     let decoded = |outcome| Yield::Decoded { order, outcome, used_blocks };
-                    self.load_blocks(&mut decoder, order.generation, &held, &old_versions);
-                    self.decode(&mut decoder, order.generation).map(decoded)
+                    let outcome =
+                        self.load_rows(&mut decoder, order.generation).and_then(|owns_rows| {
+                            self.load_blocks(&mut decoder, &held, &old_versions);
+                            self.decode(&mut decoder, order.generation, owns_rows)
+                        });
+                    decoder.clear();
+                    outcome.map(decoded)
                 }
                 Task::Search { spans, old_versions } => {
                     self.search(&spans, &old_versions).map(|()| Yield::Searched)
@@ -184,17 +191,25 @@ impl Shift {
         }
     }
 
-    /// Starts the decoder on a generation, with those of the `held` blocks that can be read.
+    /// Starts the decoder on a generation's rows, and returns whether it now has the only copy of some.
+    fn load_rows(&self, decoder: &mut Decoder, generation: Generation) -> io::Result<bool> {
+        let Some(scratch) = &self.inputs.scratch else {
+            decoder.start(generation);
+            return Ok(false);
+        };
+        decoder.start_changed(generation, &scratch.changed_spans(generation));
+        let loader = decoder.loader();
+        scratch.hand_over(generation, &|work| self.spread(work), &|rows| loader.add_rows(rows))
+    }
+
+    /// Adds those of the `held` blocks that can be read.
     fn load_blocks(
         &self,
         decoder: &mut Decoder,
-        generation: Generation,
         held: &[BlockIndex],
         old_versions: &[Arc<dyn BlockReader>],
     ) {
-        let Inputs { layout, scratch, blocks, .. } = &self.inputs;
-        let changed = scratch.as_ref().map(|scratch| scratch.changed_spans(generation));
-        decoder.start_changed(generation, &changed.unwrap_or_default());
+        let Inputs { layout, blocks, .. } = &self.inputs;
         let (coding, mut buffers) = (Coding::new(layout), lock(&self.buffers));
         for held in held.chunk_by(|one, next| coding.span_of(*one) == coding.span_of(*next)) {
             if let Some(blocks) = blocks {
@@ -212,17 +227,22 @@ impl Shift {
         }
     }
 
-    fn decode(&self, decoder: &mut Decoder, generation: Generation) -> io::Result<Decoded> {
+    fn decode(
+        &self,
+        decoder: &mut Decoder,
+        generation: Generation,
+        owns_rows: bool,
+    ) -> io::Result<Decoded> {
         let Inputs { layout, scratch, missing_bytes, .. } = &self.inputs;
-        if let Some(scratch) = scratch {
-            let loader = decoder.loader();
-            scratch
-                .read_on(generation, &|work| self.spread(work), &|rows| loader.add_rows(rows))?;
-        }
         // Solving never waits, so more threads than cores would only crowd each other out of the cache.
         let solved = match decoder.solve(|work| self.spread_over(self.cores, &|_| work())) {
             Ok(solved) => solved,
-            Err(rows) => return Ok(Decoded::Short(rows)),
+            Err(rows) => {
+                if let Some(scratch) = scratch.as_deref().filter(|_| owns_rows) {
+                    give_back(decoder, generation, scratch)?;
+                }
+                return Ok(Decoded::Short(rows));
+            }
         };
         // The last generation's rows must have been released before more room is asked for.
         // One thread has a worker for each generation, so they are.
@@ -232,7 +252,7 @@ impl Shift {
             let _is_only_dropped = passed.recv();
         }
         let (spans, coding) = (Vec::from_iter(solved.spans()), Coding::new(layout));
-        let mut has_dropped_rows = false;
+        let mut has_dropped_rows = owns_rows;
         if let Some(scratch) = scratch {
             scratch.make_room(generation)?;
             let in_all = missing_bytes.load(Ordering::Relaxed);
@@ -327,6 +347,15 @@ impl Shift {
 
     fn is_stopped(&self) -> bool {
         self.is_stopped.load(Ordering::Relaxed)
+    }
+}
+
+/// Replaces a generation's rows by those of a decode that fell short. Any that find no room are received again.
+fn give_back(decoder: &Decoder, generation: Generation, scratch: &dyn Scratch) -> io::Result<()> {
+    let keep = || decoder.rows().try_for_each(|row| scratch.keep(&row));
+    match scratch.discard(generation).and_then(|()| keep()) {
+        Err(error) if is_out_of_room(&error) => Ok(()),
+        outcome => outcome,
     }
 }
 

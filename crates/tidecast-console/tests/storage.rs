@@ -26,7 +26,7 @@ use std::time::Duration;
 
 use harness::{Memory, Run, SPAN, SURPLUS, Title, complete, leave_partial, overwrite};
 use tempfile::TempDir;
-use tidecast_console::storage::Finding;
+use tidecast_console::storage::{Finding, Settings};
 use tidecast_console::{
     BlockReader, BlockSet, FileSink, Layout, ProvenBlock, Scratch, ScratchFile, Sink, SinkError,
 };
@@ -70,6 +70,20 @@ fn rows_count_for_a_title_of_the_same_object_only_if_it_has_the_same_runs() {
         run.complete();
         assert!(fs::read(folder.path().join("game")).unwrap() == long.bytes);
     }
+}
+
+#[test]
+fn a_decode_that_falls_short_keeps_the_rows_that_were_only_in_memory() {
+    let (title, folder) = (Title::new(9_000_000), TempDir::new().unwrap());
+    let settings = Settings { extra_memory: 1 << 20, ..harness::settings() };
+    let sink = FileSink::new(folder.path().join("game")).unwrap();
+    let mut run = Run::with(&title, sink, settings).unwrap();
+    run.receive(0, title.rows() - 5);
+    assert!(matches!(run.decode(0), Decoded::Short(5..10)));
+    run.receive(0, 5 + SURPLUS);
+    assert_eq!(run.decode(0), Decoded::Proven);
+    run.finish();
+    assert!(fs::read(folder.path().join("game")).unwrap() == title.bytes);
 }
 
 /// Copies a download's files after each write, as a crash then would leave them.

@@ -39,6 +39,7 @@ pub struct Files {
     folder: Option<Folder>,
     swept: Swept,
     write_rate: Option<u64>,
+    scale: f64,
     /// The blocks that no checkpoint has claimed, since when, and the bytes of them that the drive has not been given.
     claims: Vec<BlockIndex>,
     claims_since: Duration,
@@ -92,6 +93,7 @@ impl Files {
             record: volume.create(PREALLOCATION),
             rows: Rows::new(&mut volume, &layout, write_rate),
             write_rate,
+            scale,
             swept: Swept::default(),
             volume,
             claims: Vec::new(),
@@ -100,9 +102,12 @@ impl Files {
         }
     }
 
-    /// The real bytes a second that the storage finds its drive to write, if it measures that.
-    pub fn write_rate(&self) -> Option<u64> {
-        self.write_rate
+    /// What the storage finds its drive's speed to be, if it measures that. Its rates are scaled down as the title is.
+    pub fn speed(&self) -> Option<real::DiskSpeed> {
+        let real = real::speed_of(self.write_rate?);
+        let [write_rate, read_rate] =
+            [real.write_rate, real.read_rate].map(|rate| (rate as f64 / self.scale) as u64);
+        Some(real::DiskSpeed { write_rate, read_rate, ..real })
     }
 
     /// What the drive has served.
@@ -168,12 +173,14 @@ impl Files {
             }
             Work::Compute(time) => now + time,
             Work::WriteSpan(span) => {
+                self.rows.release(self.coding.span_len(span));
                 let now = self.volume.write_direct(now, self.data, self.coding.span_range(span));
                 let now = self.unpack(now, self.coding.span_len(span));
                 self.coding.blocks_in(span).for_each(|block| self.claim(now, block));
                 now
             }
             Work::Checkpoint => {
+                self.rows.release(usize::MAX);
                 self.checkpoint(now);
                 now
             }

@@ -6,6 +6,7 @@ use std::time::Duration;
 use tidecast_console::access_pattern::{self as real, Format, WritePolicy};
 use tidecast_wire::code::{Coding, Generation};
 use tidecast_wire::layout::Layout;
+use tidecast_wire::pool::CHUNK;
 
 use crate::volume::{FileId, MEMORY, PAGE, Volume};
 
@@ -17,8 +18,11 @@ pub(crate) struct Rows {
     regions: Vec<Region>,
     /// The generations that have rows in memory, and since when, oldest first. An entry is stale if its region has another time.
     buffered: VecDeque<(Generation, Duration)>,
-    /// The memory that buffers take, and may take.
-    memory: (u64, u64),
+    /// The memory that buffers take, and that the decoder has.
+    memory: u64,
+    decoder: Option<usize>,
+    /// Until when a fast disk's buffers leave the decoder all its memory.
+    reserved_until: Duration,
     /// Direct writes that other threads are making: when each returns, and its bytes. Then their bytes in all.
     in_flight: (VecDeque<(Duration, u64)>, u64),
     /// The bytes that were written since the last sync, and to how many regions.
@@ -38,7 +42,7 @@ struct Region {
 impl Region {
     fn memory(&self) -> u64 {
         let bytes = self.since.map_or(0, |_| self.len - self.written + self.written % PAGE);
-        bytes.next_multiple_of(real::CHUNK as u64)
+        bytes.next_multiple_of(CHUNK as u64)
     }
 }
 
@@ -53,7 +57,9 @@ impl Rows {
             fits_cache: layout.length() <= MEMORY / 2,
             regions: vec![Region::default(); generations],
             buffered: VecDeque::new(),
-            memory: (0, policy.memory(generations, false) as u64),
+            memory: 0,
+            decoder: None,
+            reserved_until: Duration::ZERO,
             in_flight: Default::default(),
             unsynced: (0, 0),
             next_tick: Duration::ZERO,
@@ -104,8 +110,20 @@ impl Rows {
         if !self.policy.holds_rows() && self.regions[generation as usize].since.is_some() {
             now = self.write(volume, now, generation);
         }
-        self.memory.1 = self.policy.memory(self.regions.len(), true) as u64;
+        let Region { len, written, .. } = self.regions[generation as usize];
+        if len - written > len / 2 {
+            self.change(generation, |region| region.since = None);
+        }
+        self.decoder = Some(real::DECODER);
+        if !self.policy.holds_rows() {
+            self.reserved_until = now + real::DECODE_RUN;
+        }
         self.evict(volume, now)
+    }
+
+    /// The decoder has no more use for so many bytes.
+    pub fn release(&mut self, bytes: usize) {
+        self.decoder = self.decoder.map(|held| held.saturating_sub(bytes));
     }
 
     /// Reads as much of the piece at `at` of a region as is not in memory.
@@ -136,7 +154,8 @@ impl Rows {
 
     fn evict(&mut self, volume: &mut Volume, mut now: Duration) -> Duration {
         let spare = if self.is_direct() { real::WRITERS_LEAD as u64 } else { 0 };
-        while self.memory.0 + spare > self.memory.1
+        let decoder = if now < self.reserved_until { Some(real::DECODER) } else { self.decoder };
+        while self.memory + spare > self.policy.memory(self.regions.len(), decoder) as u64
             && let Some((generation, since)) = self.buffered.pop_front()
         {
             if self.regions[generation as usize].since == Some(since) {
@@ -190,9 +209,9 @@ impl Rows {
 
     fn change(&mut self, generation: Generation, change: impl FnOnce(&mut Region)) -> Region {
         let region = &mut self.regions[generation as usize];
-        self.memory.0 -= region.memory();
+        self.memory -= region.memory();
         change(region);
-        self.memory.0 += region.memory();
+        self.memory += region.memory();
         *region
     }
 }

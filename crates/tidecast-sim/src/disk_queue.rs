@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use tidecast_console::access_pattern::{Backlog, speed_of};
+use tidecast_console::access_pattern::Backlog;
 use tidecast_disk::{Files, Step};
 use tidecast_fabric::{DriveCounters, ScaledDrive};
 use tidecast_receiver::DiskSpeed;
@@ -33,23 +33,14 @@ pub(crate) enum Job {
 
 impl DiskQueue {
     pub fn new(drive: ScaledDrive, layout: Layout) -> Self {
-        let (backlog, jobs, writing, steps, decoder_free) = Default::default();
-        Self {
-            files: Files::new(drive, layout),
-            backlog,
-            scale: drive.scale,
-            jobs,
-            writing,
-            steps,
-            decoder_free,
-        }
+        let (files, mut backlog) = (Files::new(drive, layout), Backlog::default());
+        backlog.set_slow_disk(files.speed().is_some_and(|speed| speed.is_slow));
+        let (jobs, writing, steps, decoder_free) = Default::default();
+        Self { files, backlog, scale: drive.scale, jobs, writing, steps, decoder_free }
     }
 
     pub fn speed(&self) -> Option<DiskSpeed> {
-        let real = speed_of(self.files.write_rate()?);
-        let [write_rate, read_rate] =
-            [real.write_rate, real.read_rate].map(|rate| (rate as f64 / self.scale) as u64);
-        Some(DiskSpeed { write_rate, read_rate, ..real })
+        self.files.speed()
     }
 
     pub fn submit(&mut self, now: Time, job: Job, bytes: usize) {

@@ -21,6 +21,7 @@ pub mod pacer;
 pub mod packet;
 pub mod pages;
 pub mod pass;
+pub mod pool;
 pub mod processor;
 pub mod product;
 pub mod proof;

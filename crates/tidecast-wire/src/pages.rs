@@ -64,10 +64,13 @@ mod chunk {
 
     // SAFETY: it owns its bytes, as a `Box` does.
     unsafe impl Send for Chunk {}
+    // SAFETY: as above.
+    unsafe impl Sync for Chunk {}
 
     impl Deref for Chunk {
         type Target = [u8];
 
+        #[inline(always)]
         fn deref(&self) -> &[u8] {
             // SAFETY: the mapping lives and does not move, and only this chunk leads to these bytes.
             unsafe { self.bytes.as_ref() }
@@ -75,6 +78,7 @@ mod chunk {
     }
 
     impl DerefMut for Chunk {
+        #[inline(always)]
         fn deref_mut(&mut self) -> &mut [u8] {
             // SAFETY: as above.
             unsafe { self.bytes.as_mut() }

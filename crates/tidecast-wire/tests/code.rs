@@ -8,6 +8,7 @@ use rand::{Rng, SeedableRng};
 use tidecast_wire::code::*;
 use tidecast_wire::ids::ObjectId;
 use tidecast_wire::layout::{Layout, MAX_OBJECT_BYTES};
+use tidecast_wire::pool::Pool;
 use tidecast_wire::proof::{ProvenBlock, lone_block_hash, prove_all};
 
 /// An object, with all that both ends make of it.
@@ -242,6 +243,35 @@ fn generations_share_out_every_row_once_and_nearly_equally() {
         assert!(runs.windows(2).all(|pair| pair[0].end == pair[1].start), "{length} bytes");
     }
     assert_eq!(Coding::new(&Layout::new(ObjectId::of_nothing(), 0, 14).unwrap()).generations(), 0);
+}
+
+#[test]
+fn a_decode_in_which_one_column_is_short_gives_back_rows_that_are_worth_as_much() {
+    let object = Object::new(3_000_000, 16, 1400);
+    let (rows, mut decoder) = (object.coding.rows(0), object.decoder(0));
+    (0..rows + 20)
+        .for_each(|nth| decoder.add_row(&object.row(0, nth, if nth < 50 { !4 } else { !0 })));
+    assert!(matches!(decode(&mut decoder).0, Decoded::Short(30..40)));
+    let mut again = object.decoder(0);
+    decoder.rows().for_each(|row| again.add_row(&row));
+    (0..50).for_each(|nth| again.add_row(&object.row(0, nth, 4)));
+    assert_eq!(decode(&mut again), (Decoded::Proven, object.blocks));
+}
+
+#[test]
+fn a_decoder_gives_its_memory_back_as_its_spans_are_released() {
+    let (object, pool) = (Object::new(8 << 20, 16, 1400), Pool::default());
+    let mut decoder = Decoder::in_pool(&object.layout, object.hashes.clone(), pool.clone());
+    decoder.start(0);
+    (0..object.coding.rows(0) + 20).for_each(|nth| decoder.add_row(&object.row(0, nth, !0)));
+    let (solved, mut buffer) = (decoder.solve(|work| work()).unwrap(), vec![0; 1 << 18]);
+    let whole = pool.used();
+    for span in solved.spans() {
+        assert_eq!(pool.used(), whole / 4 * (4 - span as usize / 8));
+        assert!(solved.prove(span, &mut buffer).is_some());
+        solved.release(span);
+    }
+    assert!((8 << 20..9 << 20).contains(&whole) && pool.used() == 0);
 }
 
 fn checked_coding(layout: Layout) -> Coding {

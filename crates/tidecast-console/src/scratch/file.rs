@@ -7,6 +7,7 @@ use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use tidecast_wire::code::{Coding, HashList, ROW_BYTES};
+use tidecast_wire::pool::Pool;
 
 use super::format::Format;
 use super::policy::WritePolicy;
@@ -116,11 +117,15 @@ impl ScratchFile {
         self.rows.bytes_of(generation)
     }
 
-    /// Frees the memory of a generation that is solved, if most of it was never written, and returns
-    /// whether it did. The next generation then has room, and need not be written either.
-    pub(crate) fn drop_unwritten(&self, generation: Generation) -> bool {
-        let most = self.bytes_of(generation) as usize / 2 + 1;
-        self.rows.store.drop_unwritten(generation, most)
+    /// [`Scratch::hand_over`] for a sink that syncs its blocks soon. A generation that is mostly in
+    /// memory is then never written, and the next has room and need not be written either.
+    pub(crate) fn hand_over_unwritten(
+        &self,
+        generation: Generation,
+        threads: &Threads<'_>,
+        each: &EachBatch<'_>,
+    ) -> io::Result<bool> {
+        self.rows.hand_over(generation, true, threads, each)
     }
 
     /// Whether rows for `missing` bytes fit on its disk, where blocks will take `blocks` bytes more.
@@ -276,6 +281,19 @@ impl Scratch for ScratchFile {
         self.rows.read_on(generation, threads, each)
     }
 
+    fn pool(&self) -> Option<Pool> {
+        Some(self.rows.store.regions().pool.clone())
+    }
+
+    fn hand_over(
+        &self,
+        generation: Generation,
+        threads: &Threads<'_>,
+        each: &EachBatch<'_>,
+    ) -> io::Result<bool> {
+        self.rows.hand_over(generation, false, threads, each)
+    }
+
     fn discard(&self, generation: Generation) -> io::Result<()> {
         self.rows.store.discard(generation)
     }
@@ -303,7 +321,6 @@ impl Scratch for ScratchFile {
     }
 
     fn changed_spans(&self, generation: Generation) -> Vec<u32> {
-        self.rows.store.prepare_to_decode();
         self.rows.changed_spans(generation).collect()
     }
 

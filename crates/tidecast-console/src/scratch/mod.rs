@@ -1,10 +1,10 @@
 //! Scratch space: where coded rows wait until there are enough of them to decode a generation.
 
+mod buffer;
 mod file;
 pub(crate) mod format;
 mod hotfix;
 pub(crate) mod policy;
-pub(crate) mod pool;
 pub(crate) mod region_file;
 pub(crate) mod regions;
 mod rows;
@@ -21,6 +21,7 @@ pub(crate) use rows::named_in;
 pub use syncer::WRITERS as ROW_WRITERS;
 
 use tidecast_wire::code::{HashList, Loader};
+use tidecast_wire::pool::Pool;
 
 use crate::{Generation, ReceivedRow};
 
@@ -105,6 +106,24 @@ pub trait Scratch: Send + Sync {
         })?;
         deliver(&batch[..held]);
         Ok(())
+    }
+
+    /// The memory in which it holds rows, if the decoder is to take its own from there.
+    #[doc(hidden)]
+    fn pool(&self) -> Option<Pool> {
+        None
+    }
+
+    /// [`Self::read_on`] for a decoder in that pool. Returns whether it has given up rows that it had
+    /// only in memory. The decode must then store its blocks, or [keep](Self::keep) the rows again.
+    #[doc(hidden)]
+    fn hand_over(
+        &self,
+        generation: Generation,
+        threads: &Threads<'_>,
+        each: &EachBatch<'_>,
+    ) -> io::Result<bool> {
+        self.read_on(generation, threads, each).map(|()| false)
     }
 
     /// Forgets a generation's rows now. More may be kept afterwards.

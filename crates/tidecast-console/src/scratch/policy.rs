@@ -6,17 +6,23 @@
 use std::time::Duration;
 
 use tidecast_wire::code::{MAX_ROWS, ROW_BYTES};
+use tidecast_wire::pool::CHUNK;
 
-use super::pool::CHUNK;
 use crate::disk_speed::SLOW_DISK;
 
-/// What the decoder takes.
+/// The bytes of the largest generation.
 const GENERATION: usize = MAX_ROWS as usize * ROW_BYTES;
-/// What 128 MiB leave beside the decoder, on a gigabit line.
-const FAST_MEMORY: usize = 20 << 20;
+/// What the decoder takes for it, with its surplus and the padding of its symbols.
+pub const DECODER: usize = GENERATION + (4 << 20);
+/// What 112 MiB leave for rows and the decoder together, beside a gigabit line's packets.
+const FAST_MEMORY: usize = DECODER + (16 << 20);
 /// A slow disk's line holds fewer packets in memory. This has room for a generation to arrive whole,
-/// and be decoded without being written.
-const SLOW_MEMORY: usize = GENERATION + (8 << 20);
+/// while the last is decoded and its memory comes back.
+const SLOW_MEMORY: usize = DECODER + (24 << 20);
+/// Rows that no decode is about to use are kept to this, since a power cut would cost them.
+const SLOW_ROWS: usize = GENERATION + (8 << 20);
+/// A fast disk's decodes come in runs, so rows leave the decoder its memory for this long after each begins.
+pub const DECODE_RUN: Duration = Duration::from_secs(1);
 /// A larger write gains a fast disk nothing, and costs a slow one less than half of its time in seeks.
 const LARGE_WRITE: usize = 1 << 20;
 /// Rows are written after this long, where that is cheap, so that a power cut costs only seconds.
@@ -36,12 +42,18 @@ impl WritePolicy {
         Self { is_slow: write_rate.is_some_and(|rate| rate < SLOW_DISK), extra_memory }
     }
 
-    /// The memory of all buffers together. Until the first decode, a fast disk's have the decoder's instead
-    /// of their own, since they are written while new ones fill. After it, rows usually come for one part.
-    pub fn memory(&self, generations: usize, has_decoded: bool) -> usize {
-        let own = if self.is_slow || !has_decoded { SLOW_MEMORY } else { FAST_MEMORY };
-        let filling = if has_decoded { generations / 2 } else { generations };
-        own.saturating_add(self.extra_memory).max(2 * CHUNK * filling)
+    /// The memory of all buffers together, while the decoder has or is about to take so many
+    /// bytes, or with `None` while nothing has been decoded lately.
+    pub fn memory(&self, generations: usize, decoder: Option<usize>) -> usize {
+        let shared = match decoder {
+            _ if !self.is_slow => FAST_MEMORY,
+            Some(_) => SLOW_MEMORY,
+            None => SLOW_ROWS,
+        };
+        // During decodes, rows usually come for one part.
+        let filling = if decoder.is_some() { generations / 2 } else { generations };
+        let left = shared.saturating_add(self.extra_memory).saturating_sub(decoder.unwrap_or(0));
+        left.max(2 * CHUNK * filling)
     }
 
     /// Whether rows stay in memory while there is room, so that a decode may find them there.

@@ -14,10 +14,9 @@ use std::time::Instant;
 use rustix::fs::{FallocateFlags, fallocate};
 use rustix::io::{pwritev, retry_on_intr};
 use tidecast_wire::code::Coding;
-use tidecast_wire::pages::HUGE_PAGE;
 
+use super::buffer::{Buffer, Draining};
 use super::format::{Format, MAX_STORED_ROW, Tally};
-use super::pool::Buffer;
 use super::regions::{Regions, WRITERS_LEAD};
 use crate::page_cache::{self, PAGE};
 use crate::work_file::{WorkFile, naming};
@@ -168,10 +167,7 @@ impl RegionFile {
         if !self.has_grown.swap(false, Relaxed) && !self.regions().is_draining() {
             let synced = self.sync_if_changed();
             // Not before, or rows that come meanwhile would take as much memory again.
-            let pool = &mut self.regions().pool;
-            if pool.used() == 0 {
-                pool.retire_beyond(0);
-            }
+            self.regions().pool.release_if_unused();
             return synced;
         }
         let overdue = self.regions().overdue();
@@ -211,16 +207,37 @@ impl RegionFile {
         self.write(&tallies, Format::tally_offset(0))
     }
 
-    /// Frees the memory that the first decode needs.
-    pub fn prepare_to_decode(&self) {
-        let mut regions = self.regions();
-        regions.decoded = Some(Instant::now());
-        if regions.pool.size().saturating_sub(HUGE_PAGE) >= regions.memory() {
-            let offered = regions.policy.extra_memory;
-            regions.pool.retire_beyond(offered);
-            drop(regions);
-            let _the_next_write_reports_a_failure = self.flush_all();
+    /// Frees the memory that a decode needs, until [`Self::end_loading`].
+    ///
+    /// If most of the generation is in memory, the decoder takes that over as it reads, so it is returned. It
+    /// is written first, unless the caller `may_lose` it.
+    /// A write that fails costs its rows, and the next reports the failure.
+    pub fn begin_loading(&self, generation: Generation, may_lose: bool) -> Option<Draining> {
+        let mut regions = self.once_idle(generation);
+        (regions.decoded, regions.is_loading) = (Some(Instant::now()), true);
+        let region = &regions[generation];
+        let start = self.format.region(generation).start + region.buffer_start();
+        let is_mostly_here = region.buffer.len() > region.tally.bytes as usize / 2;
+        let mut taken = None;
+        if is_mostly_here && may_lose {
+            taken = Some(regions.drop_unwritten(generation));
+        } else if is_mostly_here && regions.buffered > regions.memory() {
+            let buffer;
+            (regions, buffer, _) = self.write_and_return(regions, generation);
+            taken = Some(buffer);
         }
+        self.due.notify_all();
+        while regions.buffered > regions.memory() {
+            regions = match regions.due(0) {
+                Some(generation) => self.write_and_return(regions, generation).0,
+                None => self.freed.wait(regions).unwrap_or_else(PoisonError::into_inner),
+            };
+        }
+        taken.map(|buffer| Draining::new(buffer, start))
+    }
+
+    pub fn end_loading(&self) {
+        self.regions().is_loading = false;
     }
 
     /// Writes the rows of a generation that are still in memory.
@@ -232,24 +249,35 @@ impl RegionFile {
         self.write_buffer(regions, generation).map(drop)
     }
 
-    /// Reads part of a region, from the file or from memory. `buffer` must start on a page.
+    /// Reads part of a region, from the file or from memory, which is `draining` if there is that.
+    /// `buffer` must start on a page.
     pub fn read<'a>(
         &self,
         generation: Generation,
         range: Range<u64>,
+        draining: Option<&Draining>,
         buffer: &'a mut [u8],
     ) -> &'a [u8] {
         let first = range.start - range.start % PAGE as u64;
-        let regions = self.once_idle(generation);
-        let in_memory = match &regions[generation] {
-            region if region.buffer.len() == 0 => range.end,
-            region => self.format.region(generation).start + region.buffer_start(),
+        let end = (range.end - first) as usize;
+        // Where the file's part ends, and where memory's begins in the buffer that starts there.
+        let split = |in_memory: u64| {
+            let split = in_memory.clamp(first, range.end);
+            ((split - first) as usize, split.saturating_sub(in_memory) as usize)
         };
-        let (split, end) = (in_memory.clamp(first, range.end), (range.end - first) as usize);
-        let stored = (split - first) as usize;
-        let skipped = split.saturating_sub(in_memory) as usize;
-        regions[generation].buffer.read(skipped, &mut buffer[stored..end]);
-        drop(regions);
+        let stored = if let Some(draining) = draining {
+            let (stored, skipped) = split(draining.start);
+            draining.read(skipped, &mut buffer[stored..end]);
+            stored
+        } else {
+            let regions = self.once_idle(generation);
+            let (stored, skipped) = split(match &regions[generation] {
+                region if region.buffer.len() == 0 => range.end,
+                region => self.format.region(generation).start + region.buffer_start(),
+            });
+            regions[generation].buffer.read(skipped, &mut buffer[stored..end]);
+            stored
+        };
 
         let file = self.direct.as_ref().unwrap_or(self.file.file());
         let pages = &mut buffer[..stored.next_multiple_of(PAGE)];
@@ -261,13 +289,6 @@ impl RegionFile {
             }
         }
         &buffer[(range.start - first) as usize..end]
-    }
-
-    /// Forgets the rows of a generation that are only in memory, if they take at least so many bytes.
-    pub fn drop_unwritten(&self, generation: Generation, least: usize) -> bool {
-        let mut regions = self.once_idle(generation);
-        let are_enough = regions[generation].buffer.len() >= least;
-        are_enough.then(|| regions.drop_unwritten(generation)).is_some()
     }
 
     pub fn discard(&self, generation: Generation) -> io::Result<()> {
@@ -331,9 +352,18 @@ impl RegionFile {
     /// Writes the buffer of a region that is idle. If that fails, its rows are lost, and received again.
     fn write_buffer<'a>(
         &'a self,
-        mut regions: Locked<'a>,
+        regions: Locked<'a>,
         generation: Generation,
     ) -> io::Result<Locked<'a>> {
+        let (regions, _, outcome) = self.write_and_return(regions, generation);
+        outcome.map(|()| regions)
+    }
+
+    fn write_and_return<'a>(
+        &'a self,
+        mut regions: Locked<'a>,
+        generation: Generation,
+    ) -> (Locked<'a>, Buffer, io::Result<()>) {
         let (region, base) = (&mut regions[generation], self.format.region(generation).start);
         let (start, tally) = (region.buffer_start(), region.tally);
         // No room is set aside past what the generation should need.
@@ -354,12 +384,12 @@ impl RegionFile {
             written
         });
         regions.unsynced_bytes += buffer.len() as u64;
-        regions.pool.recycle(buffer);
+        regions.buffered -= buffer.memory();
         match outcome {
             Ok(()) => regions[generation].written = tally,
-            Err(_) => regions.drop_unwritten(generation),
+            Err(_) => drop(regions.drop_unwritten(generation)),
         }
-        outcome.map(|()| regions)
+        (regions, buffer, outcome)
     }
 
     fn write_pages(&self, buffer: &mut Buffer, offset: u64) -> io::Result<()> {

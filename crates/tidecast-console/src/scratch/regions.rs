@@ -5,14 +5,17 @@ use std::mem;
 use std::ops::{Index, IndexMut};
 use std::time::{Duration, Instant};
 
+use tidecast_wire::pool::{CHUNK, Pool};
+
+use super::buffer::Buffer;
 use super::format::{MAX_STORED_ROW, Tally};
-use super::policy::WritePolicy;
-use super::pool::{Buffer, CHUNK, Pool};
+use super::policy::{DECODE_RUN, DECODER, WritePolicy};
 use crate::page_cache::PAGE;
 use crate::{Generation, ReceivedRow};
 
 /// Threads that write keep this much memory free, which is 35 ms of a gigabit line.
 pub const WRITERS_LEAD: usize = 4 << 20;
+const ROOM_FOR_A_ROW: usize = (PAGE + MAX_STORED_ROW).next_multiple_of(CHUNK);
 /// A slow disk takes about 2 s.
 const LONGEST_DECODE: Duration = Duration::from_secs(5);
 /// A disk that takes longer to sync is not keeping up.
@@ -22,6 +25,10 @@ const LONGEST_SYNC: Duration = Duration::from_secs(2);
 pub struct Regions {
     regions: Vec<Region>,
     pub pool: Pool,
+    /// What buffers have of the pool, with those that are being written. The decoder has the rest.
+    pub buffered: usize,
+    /// Whether the decoder is taking its memory.
+    pub is_loading: bool,
     pub policy: WritePolicy,
     /// When the last decode began.
     pub decoded: Option<Instant>,
@@ -85,9 +92,13 @@ impl Regions {
         self.regions.iter()
     }
 
-    /// The most memory that the pool may have.
+    /// The most memory that buffers may have now.
     pub fn memory(&self) -> usize {
-        self.policy.memory(self.regions.len(), self.decoded.is_some())
+        let is_in_run = || self.decoded.is_some_and(|at| at.elapsed() < DECODE_RUN);
+        let is_reserved = self.is_loading || (!self.policy.holds_rows() && is_in_run());
+        let decoder = if is_reserved { DECODER } else { self.pool.used() - self.buffered };
+        let is_decoding = decoder > 0 || self.is_draining();
+        self.policy.memory(self.regions.len(), is_decoding.then_some(decoder))
     }
 
     /// Whether decodes are using up the rows that are held in memory.
@@ -96,15 +107,16 @@ impl Regions {
     }
 
     pub fn has_room_for_a_row(&self) -> bool {
-        self.pool.used() + (PAGE + MAX_STORED_ROW).next_multiple_of(CHUNK) <= self.memory()
+        self.buffered + ROOM_FOR_A_ROW <= self.memory()
     }
 
     pub fn append(&mut self, header: &[u8], row: &ReceivedRow) {
         let region = &mut self.regions[row.generation as usize];
-        let bytes_before = region.buffer.len();
+        let (bytes_before, memory_before) = (region.buffer.len(), region.buffer.memory());
         for bytes in [&mem::take(&mut region.last_page), header, &row.bytes] {
-            self.pool.append(&mut region.buffer, bytes);
+            region.buffer.append(&self.pool, bytes);
         }
+        self.buffered += region.buffer.memory() - memory_before;
         region.tally.bytes += (header.len() + row.bytes.len()) as u32;
         region.tally.count(row);
         let urgency = match region.urgency {
@@ -119,7 +131,7 @@ impl Regions {
     /// are oldest. Writes then sweep across the file, and a buffer is twice the average size when it goes.
     pub fn due(&self, spare: usize) -> Option<Generation> {
         let &(urgency, generation) = self.queue.iter().find(|(_, it)| !self[*it].is_busy)?;
-        let is_short = !self.has_room_for_a_row() || self.pool.used() + spare > self.memory();
+        let is_short = self.buffered + spare.max(ROOM_FOR_A_ROW) > self.memory();
         (urgency == Urgency::Full || is_short).then_some(generation)
     }
 
@@ -169,12 +181,13 @@ impl Regions {
         buffer
     }
 
-    /// Forgets the rows of a generation that have not been written.
-    pub fn drop_unwritten(&mut self, generation: Generation) {
+    /// Forgets the rows of a generation that have not been written, and returns their buffer.
+    pub fn drop_unwritten(&mut self, generation: Generation) -> Buffer {
         let buffer = self.take_buffer(generation);
-        self.pool.recycle(buffer);
+        self.buffered -= buffer.memory();
         let region = &mut self[generation];
         (region.tally, region.last_page) = (region.written, Vec::new());
+        buffer
     }
 
     /// Forgets all of its rows, and returns how many bytes of its region must be erased.

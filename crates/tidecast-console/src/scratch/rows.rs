@@ -239,7 +239,30 @@ impl Rows {
         threads: &Threads<'_>,
         each: &EachBatch<'_>,
     ) -> io::Result<()> {
-        let scans = self.scans(generation)?;
+        self.read_scans(&self.scans(generation)?, threads, each);
+        Ok(())
+    }
+
+    /// The same for a decoder that takes its memory from the pool. Returns whether it has given up
+    /// rows that were never written, which it does only if the caller `may_lose` them.
+    pub fn hand_over(
+        &self,
+        generation: Generation,
+        may_lose: bool,
+        threads: &Threads<'_>,
+        each: &EachBatch<'_>,
+    ) -> io::Result<bool> {
+        let [old, (mut new, mark)] = self.scans(generation)?;
+        // Rows of a previous version could not be kept again.
+        let may_lose = may_lose && self.tally(generation).old_bytes == 0;
+        new.draining = self.store.begin_loading(generation, may_lose);
+        let has_given_up = may_lose && new.draining.is_some();
+        self.read_scans(&[old, (new, mark)], threads, each);
+        self.store.end_loading();
+        Ok(has_given_up)
+    }
+
+    fn read_scans(&self, scans: &[(Scan<'_>, RowId)], threads: &Threads<'_>, each: &EachBatch<'_>) {
         let pieces = scans.iter().flat_map(|part| part.0.pieces().map(move |piece| (part, piece)));
         let pieces = Mutex::new(pieces);
         threads(&|buffer| {
@@ -247,7 +270,6 @@ impl Rows {
                 scan.read(piece, buffer, &mut |rows| each(&self.usable(rows, *mark)));
             }
         });
-        Ok(())
     }
 }
 

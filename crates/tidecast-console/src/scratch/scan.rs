@@ -10,6 +10,7 @@ use std::sync::Mutex;
 
 use tidecast_wire::code::Loader;
 
+use super::buffer::Draining;
 use super::format::{self, MAX_STORED_ROW};
 use super::region_file::RegionFile;
 use crate::{Generation, ReceivedRow, lock};
@@ -23,13 +24,14 @@ pub struct Scan<'a> {
     file: &'a RegionFile,
     generation: Generation,
     range: Range<u64>,
+    pub draining: Option<Draining>,
     /// For each border between two pieces of which one has been read, that one's bytes next to it.
     borders: Mutex<HashMap<u64, Vec<u8>>>,
 }
 
 impl<'a> Scan<'a> {
     pub fn new(file: &'a RegionFile, generation: Generation, range: Range<u64>) -> Self {
-        Self { file, generation, range, borders: Mutex::default() }
+        Self { file, generation, range, draining: None, borders: Mutex::default() }
     }
 
     pub fn pieces(&self) -> impl Iterator<Item = Range<u64>> + use<> {
@@ -46,7 +48,7 @@ impl<'a> Scan<'a> {
         buffer: &mut [u8],
         each: &mut dyn FnMut(Vec<Row<'_>>),
     ) -> Option<u64> {
-        let bytes = self.file.read(self.generation, piece.clone(), buffer);
+        let bytes = self.file.read(self.generation, piece.clone(), self.draining.as_ref(), buffer);
         let (mut rows, mut last) = (self.rows_in(bytes).peekable(), None);
         let head = rows.peek().map_or(bytes.len(), |(_, place)| place.start).min(MAX_STORED_ROW);
         let before = self.join(piece.start, &bytes[..head], false, each);

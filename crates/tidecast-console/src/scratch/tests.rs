@@ -6,13 +6,15 @@ use std::thread;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use tempfile::TempDir;
-use tidecast_wire::code::{FIRST_CODED_ROW, MAX_ROWS, ROW_BYTES};
+use tidecast_wire::code::{FIRST_CODED_ROW, ROW_BYTES};
 use tidecast_wire::pages::{HUGE_PAGE, Pages};
+use tidecast_wire::pool::CHUNK;
 
-use super::policy::WritePolicy;
+use super::policy::{DECODER, WritePolicy};
 use super::rows::Rows;
 use super::scan::PIECE;
 use super::syncer::Syncer;
+use super::{EachBatch, Threads};
 use crate::backlog::Backlog;
 use crate::work_file::WorkFile;
 use crate::{Generation, Layout, ObjectId, ReceivedRow, folder_on_disk, lock};
@@ -37,6 +39,26 @@ fn row(rows: &Rows, generation: Generation, nth: u64) -> ReceivedRow {
 }
 
 fn assert_has(rows: &Rows, generation: Generation, count: u64) {
+    assert_gives(rows, generation, count, |threads, keep| {
+        rows.read_on(generation, threads, keep).unwrap()
+    });
+    assert_eq!(u64::from(rows.symbols()[generation as usize][0]), count);
+}
+
+/// A decode gets them all, and they are gone.
+fn assert_hands_over(rows: &Rows, generation: Generation, count: u64) {
+    assert_gives(rows, generation, count, |threads, keep| {
+        assert!(rows.hand_over(generation, true, threads, keep).unwrap());
+    });
+    assert_eq!(rows.bytes_of(generation), 0);
+}
+
+fn assert_gives(
+    rows: &Rows,
+    generation: Generation,
+    count: u64,
+    read: impl Fn(&Threads<'_>, &EachBatch<'_>),
+) {
     let found = Mutex::new(Vec::new());
     let threads = |work: &(dyn Fn(&mut [u8]) + Sync)| {
         thread::scope(|scope| {
@@ -46,11 +68,10 @@ fn assert_has(rows: &Rows, generation: Generation, count: u64) {
     let keep = |batch: &[ReceivedRow<&[u8]>]| {
         lock(&found).extend(batch.iter().map(|row| row.with_bytes(row.bytes.to_vec())));
     };
-    rows.read_on(generation, &threads, &keep).unwrap();
+    read(&threads, &keep);
     let mut found = found.into_inner().unwrap();
     found.sort_by_key(|row| row.id);
     assert_eq!(found, Vec::from_iter((0..count).map(|nth| row(rows, generation, nth))));
-    assert_eq!(u64::from(rows.symbols()[generation as usize][0]), count);
 }
 
 #[test]
@@ -89,9 +110,7 @@ fn a_generation_that_comes_whole_is_never_written_to_a_slow_disk() {
     let rows = open(&folder, SLOW);
     for generation in 0..5 {
         (0..3090).for_each(|nth| rows.store.keep(&row(&rows, generation, nth)).unwrap());
-        rows.store.prepare_to_decode();
-        assert_has(&rows, generation, 3090);
-        assert!(rows.store.drop_unwritten(generation, 1));
+        assert_hands_over(&rows, generation, 3090);
     }
     assert!(rows.file().taken() < 1 << 20);
 }
@@ -100,7 +119,9 @@ fn a_generation_that_comes_whole_is_never_written_to_a_slow_disk() {
 fn stray_rows_make_way_for_a_generation_that_comes_whole_though_it_had_the_first_of_them() {
     let folder = folder_on_disk();
     let rows = open(&folder, SLOW);
-    rows.store.prepare_to_decode();
+    assert_gives(&rows, 0, 0, |threads, keep| drop(rows.hand_over(0, true, threads, keep)));
+    let _decoder =
+        Vec::from_iter((0..DECODER / CHUNK / 3).map(|_| rows.store.regions().pool.take()));
     (0..2000).for_each(|generation| rows.store.keep(&row(&rows, generation, 0)).unwrap());
     (1..3090).for_each(|nth| rows.store.keep(&row(&rows, 0, nth)).unwrap());
     let regions = rows.store.regions();
@@ -109,24 +130,35 @@ fn stray_rows_make_way_for_a_generation_that_comes_whole_though_it_had_the_first
 
 #[test]
 fn the_rows_of_48_gb_get_no_more_memory_than_those_of_a_small_title() {
-    for (write_rate, has_decoded) in [(None, false), (None, true), (SLOW, true)] {
-        let memory = |generations| WritePolicy::new(write_rate, 0).memory(generations, has_decoded);
+    for (write_rate, decoder) in [(None, None), (None, Some(DECODER)), (SLOW, Some(DECODER))] {
+        let memory = |generations| WritePolicy::new(write_rate, 0).memory(generations, decoder);
         assert_eq!(memory(954), memory(1));
     }
 }
 
-/// A known issue. It counts only rows, and so leaves out some 40 MiB of program, packets and buffers.
+#[test]
+fn a_slow_disk_that_falls_behind_stays_within_128_mib() {
+    assert_stays_within_128_mib(SLOW);
+}
+
+/// A known issue.
 #[test]
 #[should_panic(expected = "rows alone take")]
-fn a_slow_disk_that_falls_behind_stays_within_128_mib() {
-    let (mut backlog, mut waiting) = (Backlog::default(), 0);
+fn a_fast_disk_that_falls_behind_stays_within_128_mib() {
+    assert_stays_within_128_mib(None);
+}
+
+/// It counts only rows, and so leaves 36 MiB for the program, its packets and its buffers.
+fn assert_stays_within_128_mib(write_rate: Option<u64>) {
+    let (mut backlog, mut waiting, policy) =
+        (Backlog::default(), 0, WritePolicy::new(write_rate, 0));
+    backlog.set_slow_disk(policy.is_slow);
     while !backlog.is_paused() {
         backlog.queued(ROW_BYTES);
         waiting += ROW_BYTES;
     }
-    let decoding = MAX_ROWS as usize * ROW_BYTES;
-    let mib = (waiting + WritePolicy::new(SLOW, 0).memory(954, true) + decoding) >> 20;
-    assert!(mib <= 128, "rows alone take {mib} MiB");
+    let mib = (waiting + policy.memory(954, Some(DECODER)) + DECODER) >> 20;
+    assert!(mib <= 128 - 36, "rows alone take {mib} MiB");
 }
 
 #[test]
@@ -138,10 +170,8 @@ fn rows_that_fit_in_offered_memory_are_written_only_once_the_download_stands_sti
         (0..15_000)
             .for_each(|nth| rows.store.keep(&row(&rows, nth % 5, u64::from(nth / 5))).unwrap());
         for generation in 0..4 {
-            rows.store.prepare_to_decode();
+            assert_hands_over(&rows, generation, 3000);
             rows.store.tick().unwrap();
-            assert_has(&rows, generation, 3000);
-            assert!(rows.store.drop_unwritten(generation, 1));
         }
         assert!(rows.file().taken() < 1 << 20);
         rows.store.regions().decoded = None;

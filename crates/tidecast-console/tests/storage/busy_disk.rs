@@ -61,5 +61,5 @@ fn a_disk_that_seemed_slow_is_timed_after_quick_decodes_until_it_proves_fast() {
     let mut storage = Run::new(&title, timings).storage;
     let news = [500, 1, 1, 1, 1].map(|millis| storage.review_disk(Duration::from_millis(millis)));
     assert_eq!(news, [None, None, Some(400_000_000), None, None]);
-    assert_eq!(storage.inventory().disk_rate, Some(400_000_000));
+    assert_eq!(storage.inventory().disk_speed.map(|it| it.write_rate), Some(400_000_000));
 }

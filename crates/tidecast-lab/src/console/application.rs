@@ -67,6 +67,7 @@ pub(crate) fn main(path: &Path) -> Result<(), Error> {
     // An application that may wait needs a thread of its own, as any real one has.
     let download = if may_wait { download } else { download.on_one_thread() };
     let download = download.decoding_threads(setup.decoding_threads);
+    let download = download.on_disk_of_speed(disk.as_ref().and_then(|disk| disk.speed));
     let checker = Arc::new(Checker {
         recorder: recorder.clone(),
         expected,
@@ -233,10 +234,6 @@ impl WatchedScratch {
 impl Scratch for WatchedScratch {
     fn symbols(&self) -> Vec<SymbolCounts> {
         self.rows.symbols()
-    }
-
-    fn prepare(&self, _: u64, _: usize) -> Option<u64> {
-        self.checker.disk.as_ref()?.write_rate
     }
 
     fn keep(&self, row: &ReceivedRow) -> io::Result<()> {

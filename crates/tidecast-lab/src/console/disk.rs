@@ -4,6 +4,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::thread;
 use std::time::{Duration, Instant};
 
+use tidecast_console::access_pattern::DiskSpeed;
 use tidecast_console::{Generation, Layout, ReceivedRow};
 use tidecast_disk::{Files, Step};
 use tidecast_fabric::ScaledDrive;
@@ -19,8 +20,7 @@ const SLEEP: Duration = Duration::from_millis(2);
 
 #[derive(Clone)]
 pub(super) struct Disk {
-    /// What the client is told. A title that is scaled down has no sweeps, so then that is nothing.
-    pub write_rate: Option<u64>,
+    pub speed: Option<DiskSpeed>,
     files: Arc<Mutex<Files>>,
     began: Instant,
     recorder: Recorder,
@@ -29,8 +29,12 @@ pub(super) struct Disk {
 impl Disk {
     pub fn new(drive: ScaledDrive, layout: Layout, recorder: Recorder) -> Self {
         let files = Files::new(drive, layout);
-        let write_rate = files.write_rate().filter(|_| drive.scale <= 1.0);
-        Self { write_rate, files: Arc::new(files.into()), began: Instant::now(), recorder }
+        Self {
+            speed: files.speed(),
+            files: Arc::new(files.into()),
+            began: Instant::now(),
+            recorder,
+        }
     }
 
     pub fn keep(&self, row: &ReceivedRow) {

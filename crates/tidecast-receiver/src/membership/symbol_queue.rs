@@ -6,10 +6,11 @@
 use std::collections::VecDeque;
 
 use tidecast_wire::pages::{Chunk, HUGE_PAGE, Pages};
-use tidecast_wire::processor::scatter;
+use tidecast_wire::processor::{CACHE_LINE, prefetch, streaming};
 
-const CACHE_LINE: usize = 64;
 const SEGMENT: usize = 64 << 10;
+/// Symbols are loaded back into cache this many bytes before their turn.
+const AHEAD: usize = 8 << 10;
 
 #[derive(Default)]
 pub(super) struct SymbolQueue {
@@ -39,7 +40,9 @@ impl SymbolQueue {
     }
 
     pub fn pop(&mut self) {
-        self.start += self.lengths.pop_front().map_or(0, |len| room_for(len.into()));
+        let room = self.lengths.pop_front().map_or(0, |len| room_for(len.into()));
+        self.load(self.start + AHEAD, room);
+        self.start += room;
         if let Some((emptied, _)) = self.segments.pop_front_if(|(_, used)| *used == self.start) {
             self.spare.push(emptied);
             self.start = 0;
@@ -49,16 +52,20 @@ impl SymbolQueue {
         }
     }
 
+    /// Starts to load so many bytes, from an offset that counts from the first segment.
+    fn load(&self, offset: usize, length: usize) {
+        if let Some((segment, _)) = self.segments.get(offset / SEGMENT) {
+            prefetch(&segment[offset % SEGMENT..SEGMENT.min(offset % SEGMENT + length)]);
+        }
+    }
+
     fn stream_out(&mut self) {
         if self.spare.is_empty() {
             let size = if self.segments.len() * SEGMENT < HUGE_PAGE { SEGMENT } else { HUGE_PAGE };
             self.spare.extend(Pages::new(size).into_chunks(SEGMENT));
         }
         let mut segment = self.spare.pop().expect("it has just made sure of one");
-        scatter(
-            segment.as_chunks_mut::<CACHE_LINE>().0,
-            self.latest.chunks(CACHE_LINE).enumerate(),
-        );
+        streaming(|streamer| streamer.copy(&mut segment, &self.latest));
         self.segments.push_back((segment, self.latest.len()));
         self.latest.clear();
     }

@@ -38,7 +38,7 @@ impl Changes {
         let (ids, mut solver) = (Vec::from_iter(0..source.len() as RowId), Solver::default());
         solver.solve(equations, &ids).expect("the source rows fix the precoded rows");
         let mut precoded = Slots::default();
-        solver.run(&source, &mut precoded);
+        solver.run(&source[..], &mut precoded);
         let mask =
             |cell: &Cell| std::array::from_fn(|at| u64::from_le_bytes(cell.as_chunks().0[at]));
         Self {

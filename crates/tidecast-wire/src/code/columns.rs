@@ -1,35 +1,40 @@
 //! A generation's symbols, laid out for the solver: at first those that were added, and once
 //! solved, the source rows'.
+//!
+//! They lie in *tiles*, which are chunks of a pool. A tile has one slice of [`TILE_CELLS`] symbols of one column.
+//! So memory is taken as symbols come, and can go back as soon as their rows have been used.
 
-use std::collections::HashMap;
-use std::sync::{Mutex, MutexGuard};
+use std::collections::{BTreeMap, HashMap};
+use std::sync::{Mutex, MutexGuard, PoisonError, RwLock};
 
-use super::program::{CELL_BYTES, Cell};
+use super::program::{CELL_BYTES, Cell, TILE_CELLS, Tiles};
 use super::{Generation, ROW_BYTES, ReceivedRow, RowId};
-use crate::pages::Pages;
-use crate::processor::{prefetch, scatter};
+use crate::pool::{Chunk, Pool};
+use crate::processor::{prefetch, streaming, vectorised};
 
 pub(super) struct Columns {
     symbol_size: usize,
-    /// How many symbols each column has room for.
-    room: usize,
-    /// For each column, every symbol's first cell, then every symbol's second, and so on.
-    cells: Pages,
-    contents: Vec<Content>,
+    columns: Vec<Column>,
     /// The columns that have been added of each row.
     added: HashMap<RowId, u16>,
 }
 
-#[derive(Clone, Default)]
-struct Content {
+pub(super) struct Column {
+    pool: Pool,
+    symbol_len: usize,
+    /// How many symbols it has room for.
+    room: usize,
     ids: Vec<RowId>,
     pushed: usize,
+    /// For each slice.
+    tiles: Vec<Vec<Chunk>>,
 }
 
-pub(super) struct Column<'a> {
-    content: &'a mut Content,
-    cells: &'a mut [Cell],
-    room: usize,
+/// A solved generation's source rows.
+pub(super) struct SourceRows {
+    symbol_size: usize,
+    /// For each [`TILE_CELLS`] rows, their tile of every slice of every column. It is empty once they are freed.
+    bands: Vec<RwLock<Vec<Chunk>>>,
 }
 
 /// Adds rows to a [`Decoder`](super::Decoder), from any number of threads.
@@ -37,104 +42,162 @@ pub struct Loader<'a> {
     generation: Generation,
     symbol_size: usize,
     added: Mutex<&'a mut HashMap<RowId, u16>>,
-    columns: Vec<Mutex<Column<'a>>>,
+    columns: Vec<Mutex<&'a mut Column>>,
 }
 
 impl Columns {
-    pub fn new(symbol_size: usize, room: usize) -> Self {
-        // An odd distance between slices spreads them over all the sets of the processor's cache.
-        let (room, columns) = (room | 1, ROW_BYTES.div_ceil(symbol_size));
-        let last_len = ROW_BYTES - (columns - 1) * symbol_size;
-        let slices =
-            (columns - 1) * symbol_size.div_ceil(CELL_BYTES) + last_len.div_ceil(CELL_BYTES);
-        let (cells, contents) =
-            (Pages::new(slices * room * CELL_BYTES), vec![Content::default(); columns]);
-        Self { symbol_size, room, cells, contents, added: HashMap::new() }
+    /// Each column has `room` for so many symbols.
+    pub fn new(symbol_size: usize, room: usize, pool: &Pool) -> Self {
+        let column = |start: usize| {
+            let symbol_len = symbol_size.min(ROW_BYTES - start);
+            let tiles = (0..symbol_len.div_ceil(CELL_BYTES)).map(|_| Vec::new()).collect();
+            Column { pool: pool.clone(), symbol_len, room, ids: Vec::new(), pushed: 0, tiles }
+        };
+        let columns = (0..ROW_BYTES).step_by(symbol_size).map(column).collect();
+        Self { symbol_size, columns, added: HashMap::new() }
     }
 
-    pub fn room(&self) -> usize {
-        self.room
-    }
-
-    pub fn clear(&mut self) {
-        self.added.clear();
-        self.iter_mut().for_each(|mut column| column.clear());
-    }
-
-    pub fn iter_mut(&mut self) -> impl Iterator<Item = Column<'_>> {
-        split(&mut self.contents, &mut self.cells, self.symbol_size, self.room)
+    pub fn iter_mut(&mut self) -> impl Iterator<Item = &mut Column> + Send {
+        self.columns.iter_mut()
     }
 
     pub fn loader(&mut self, generation: Generation) -> Loader<'_> {
-        let Self { symbol_size, room, ref mut cells, ref mut contents, ref mut added } = *self;
-        let columns = split(contents, cells, symbol_size, room).map(Mutex::new).collect();
-        Loader { generation, symbol_size, added: added.into(), columns }
+        let columns = self.columns.iter_mut().map(Mutex::new).collect();
+        Loader {
+            generation,
+            symbol_size: self.symbol_size,
+            added: (&mut self.added).into(),
+            columns,
+        }
     }
 
-    /// Fills `bytes` with the solved rows from `first` on. The last may be cut short.
-    pub fn gather(&self, first: usize, bytes: &mut [u8]) {
-        let cells = self.cells.as_chunks::<CELL_BYTES>().0;
-        for (at, row) in (first..).zip(bytes.chunks_mut(ROW_BYTES)) {
-            let mut cells = (at..).step_by(self.room).map(|place| {
-                // The slices are more streams than a processor follows by itself.
-                cells.get(place + 1).into_iter().for_each(prefetch);
-                &cells[place]
-            });
-            for symbol in row.chunks_mut(self.symbol_size) {
-                let (whole, rest) = symbol.as_chunks_mut();
-                whole.iter_mut().zip(&mut cells).for_each(|(bytes, cell)| *bytes = *cell);
-                if !rest.is_empty() {
-                    rest.copy_from_slice(&cells.next().expect("they are endless")[..rest.len()]);
-                }
+    /// The symbols that it has, by row.
+    pub fn rows(&self, generation: Generation) -> impl Iterator<Item = ReceivedRow> {
+        let mut places = BTreeMap::<RowId, Vec<(usize, usize)>>::new();
+        for (at, column) in self.columns.iter().enumerate() {
+            let ids = column.ids.iter().enumerate();
+            ids.for_each(|(place, id)| places.entry(*id).or_default().push((at, place)));
+        }
+        places.into_iter().map(move |(id, places)| {
+            let symbol_size = self.symbol_size as u16;
+            let mut row =
+                ReceivedRow { generation, id, symbol_size, columns: 0, bytes: Vec::new() };
+            for (at, place) in places {
+                row.columns |= 1 << at;
+                row.bytes.extend(self.columns[at].symbol(place));
             }
+            row
+        })
+    }
+
+    /// Takes the first `rows` of columns that are all solved, and leaves them empty.
+    pub fn take_source_rows(&mut self, rows: usize) -> SourceRows {
+        let mut bands = Vec::from_iter((0..rows.div_ceil(TILE_CELLS)).map(|_| Vec::new()));
+        for column in &mut self.columns {
+            for slice in &mut column.tiles {
+                bands.iter_mut().zip(slice.drain(..)).for_each(|(band, tile)| band.push(tile));
+            }
+            (column.ids, column.pushed) = Default::default();
+        }
+        self.added.clear();
+        SourceRows {
+            symbol_size: self.symbol_size,
+            bands: bands.into_iter().map(RwLock::new).collect(),
         }
     }
 }
 
-fn split<'a>(
-    contents: &'a mut [Content],
-    cells: &'a mut [u8],
-    symbol_size: usize,
-    room: usize,
-) -> impl Iterator<Item = Column<'a>> {
-    let cells = cells.as_chunks_mut().0.chunks_mut(symbol_size.div_ceil(CELL_BYTES) * room);
-    contents.iter_mut().zip(cells).map(move |(content, cells)| Column { content, cells, room })
-}
-
-impl Column<'_> {
+impl Column {
     /// The row of each symbol.
     pub fn ids(&self) -> &[RowId] {
-        &self.content.ids
+        &self.ids
     }
 
-    pub fn slices(&mut self) -> impl Iterator<Item = &mut [Cell]> {
-        self.cells.chunks_mut(self.room)
+    /// Its slices, each with room for at least so many symbols.
+    pub fn slices(&mut self, symbols: usize) -> impl Iterator<Item = Tiles<'_>> {
+        self.reserve(symbols);
+        self.tiles.iter_mut().map(|tiles| Tiles(tiles.iter_mut().map(cells_mut).collect()))
     }
 
-    pub fn clear(&mut self) {
-        self.content.ids.clear();
-        self.content.pushed = 0;
+    /// Says that its first symbols are now those of the source rows.
+    pub fn note_solved(&mut self, rows: usize) {
+        (self.ids, self.pushed) = (Vec::from_iter(0..rows as RowId), rows);
+    }
+
+    fn symbol(&self, place: usize) -> impl Iterator<Item = &u8> {
+        let cells =
+            self.tiles.iter().map(move |it| &cells(&it[place / TILE_CELLS])[place % TILE_CELLS]);
+        cells.flatten().take(self.symbol_len)
+    }
+
+    fn reserve(&mut self, symbols: usize) {
+        for tiles in &mut self.tiles {
+            tiles.extend((tiles.len()..symbols.div_ceil(TILE_CELLS)).map(|_| self.pool.take()));
+        }
     }
 
     /// A full column drops its oldest symbols, so that more rows always give a decode a new chance.
-    fn push<'s>(&mut self, symbols: &[(RowId, &'s [u8])]) {
-        let (Content { ids, pushed }, mut places) = (&mut *self.content, [0; Loader::BATCH]);
-        for (&(id, _), place) in symbols.iter().zip(&mut places) {
-            (*place, *pushed) = (*pushed % self.room, *pushed + 1);
-            match ids.get_mut(*place) {
-                Some(oldest) => *oldest = id,
-                None => ids.push(id),
-            }
+    fn push(&mut self, mut symbols: &[(RowId, &[u8])]) {
+        while !symbols.is_empty() {
+            let first = self.pushed % self.room;
+            let count = symbols.len().min(self.room - first).min(TILE_CELLS - first % TILE_CELLS);
+            let run = symbols.split_off(..count).expect("it has so many");
+            self.ids.resize(self.ids.len().max(first + count), 0);
+            self.ids[first..].iter_mut().zip(run).for_each(|(place, (id, _))| *place = *id);
+            self.pushed += count;
+            self.reserve(first + count);
+            streaming(|streamer| {
+                for (tiles, start) in self.tiles.iter_mut().zip((0..).step_by(CELL_BYTES)) {
+                    let cells =
+                        &mut cells_mut(&mut tiles[first / TILE_CELLS])[first % TILE_CELLS..];
+                    for (cell, (_, symbol)) in cells.iter_mut().zip(run) {
+                        match symbol[start..].first_chunk::<CELL_BYTES>() {
+                            Some(whole) => streamer.copy(cell, whole),
+                            // A part of a cache line would have to be loaded first.
+                            None => streamer.copy(cell, &padded(&symbol[start..])),
+                        }
+                    }
+                }
+            });
         }
-        let places = &places;
-        let slices = (0..self.cells.len()).step_by(self.room).zip((0..).step_by(CELL_BYTES));
-        let cells = slices.flat_map(|(slice, start)| {
-            let cell = move |(&(_, symbol), place): (&(_, &'s [u8]), &usize)| {
-                (slice + place, &symbol[start..])
-            };
-            symbols.iter().zip(places).map(cell)
-        });
-        scatter(self.cells, cells);
+    }
+}
+
+impl SourceRows {
+    /// Fills `bytes` with the rows from `first` on, which are all in one band. The last may be cut short.
+    pub fn gather(&self, first: usize, bytes: &mut [u8]) {
+        let band = self.bands[first / TILE_CELLS].read().unwrap_or_else(PoisonError::into_inner);
+        assert!(!band.is_empty(), "the rows have been freed");
+        let places = first % TILE_CELLS..first % TILE_CELLS + bytes.len().div_ceil(ROW_BYTES);
+        let slices = Vec::from_iter(band.iter().map(|tile| &cells(tile)[places.clone()]));
+        let mut columns = slices.chunks(self.symbol_size.div_ceil(CELL_BYTES)).peekable();
+        for start in (0..ROW_BYTES).step_by(self.symbol_size) {
+            let slices = columns.next().expect("each column has its slices");
+            // The next column is loaded meanwhile, in the order in which memory is fastest.
+            let mut next = columns.peek().copied().unwrap_or_default().iter().copied().flatten();
+            vectorised(
+                #[inline(always)]
+                || {
+                    for (place, row) in bytes.chunks_mut(ROW_BYTES).enumerate() {
+                        let end = row.len().min(start + self.symbol_size);
+                        let (whole, rest) = row[start.min(end)..end].as_chunks_mut();
+                        for (bytes, slice) in whole.iter_mut().zip(slices) {
+                            next.next().into_iter().for_each(prefetch);
+                            *bytes = slice[place];
+                        }
+                        if !rest.is_empty() {
+                            next.next().into_iter().for_each(prefetch);
+                            rest.copy_from_slice(&slices[whole.len()][place][..rest.len()]);
+                        }
+                    }
+                },
+            );
+        }
+    }
+
+    /// Gives a band's memory back to the pool.
+    pub fn free(&self, band: usize) {
+        self.bands[band].write().unwrap_or_else(PoisonError::into_inner).clear();
     }
 }
 
@@ -176,4 +239,18 @@ impl Loader<'_> {
 
 pub(super) fn locked<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().expect("no thread panics with the lock")
+}
+
+fn cells(tile: &Chunk) -> &[Cell] {
+    tile.as_chunks().0
+}
+
+fn cells_mut(tile: &mut Chunk) -> &mut [Cell; TILE_CELLS] {
+    tile.as_chunks_mut().0.as_mut_array().expect("a chunk has so many")
+}
+
+fn padded(bytes: &[u8]) -> Cell {
+    let mut cell = [0; CELL_BYTES];
+    cell[..bytes.len()].copy_from_slice(bytes);
+    cell
 }

@@ -1,16 +1,17 @@
 //! Rebuilds a generation from the symbols and blocks that a console holds.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicU32, Ordering};
 use std::sync::{Arc, Mutex};
 
 use super::changes::Changes;
-use super::columns::{Column, Columns, Loader, locked};
-use super::program::{Program, Slots};
+use super::columns::{Column, Columns, Loader, SourceRows, locked};
+use super::program::{Program, Slots, TILE_CELLS, Tiles};
 use super::solver::Solver;
 use super::{Coding, Equations, Generation, HashList, ProvenSpan, ROW_BYTES, ReceivedRow, RowId};
 use crate::ids::BlockIndex;
 use crate::layout::Layout;
+use crate::pool::Pool;
 use crate::proof::ProvenBlock;
 
 /// The most symbols that a column keeps past its source rows. More would add nothing.
@@ -39,6 +40,7 @@ pub struct Decoder {
     codes: BTreeMap<u32, Equations>,
     generation: Generation,
     changes: Changes,
+    pool: Pool,
     columns: Columns,
     /// Whether each source row has been added as part of a block.
     held: Vec<bool>,
@@ -46,8 +48,13 @@ pub struct Decoder {
 }
 
 impl Decoder {
-    /// A decoder for symbols of the size that `layout` gives. It takes memory only once started.
+    /// A decoder for symbols of the size that `layout` gives. It takes memory only as symbols are added.
     pub fn new(layout: &Layout, hashes: Arc<HashList>) -> Self {
+        Self::in_pool(layout, hashes, Pool::default())
+    }
+
+    /// The same with memory that others use too. It holds none between generations.
+    pub fn in_pool(layout: &Layout, hashes: Arc<HashList>, pool: Pool) -> Self {
         assert_eq!(layout.stored(), hashes.layout().stored(), "the list is of another object");
         Self {
             layout: *layout,
@@ -56,7 +63,8 @@ impl Decoder {
             codes: BTreeMap::new(),
             generation: 0,
             changes: Changes::default(),
-            columns: Columns::new(layout.symbol_size(), 1),
+            columns: Columns::new(layout.symbol_size(), 1, &pool),
+            pool,
             held: Vec::new(),
             workspaces: Mutex::default(),
         }
@@ -79,13 +87,8 @@ impl Decoder {
             _ => Changes::new(&self.codes[&rows], &changed),
         };
         let room = self.coding.rows(0) as usize + changed.len() + MOST_SURPLUS;
-        if self.columns.room() < room {
-            // There may be no memory for both the old and the new.
-            self.columns = Columns::new(size, 1);
-            self.columns = Columns::new(size, room);
-        }
+        self.columns = Columns::new(size, room, &self.pool);
         self.generation = generation;
-        self.columns.clear();
         self.held.clear();
         self.held.resize(rows as usize, false);
     }
@@ -136,8 +139,8 @@ impl Decoder {
         Decoded::Proven
     }
 
-    /// Solves every column, or says how many more rows some column needs at least. Either way, what
-    /// was added is used up.
+    /// Solves every column, or says how many more rows some column needs at least. Either way, it
+    /// must be started again before more is added.
     ///
     /// `spread` must call its argument on one thread or several at once, and wait for them all.
     pub fn solve(&mut self, spread: impl FnOnce(&(dyn Fn() + Sync))) -> Result<Solved<'_>, u32> {
@@ -147,21 +150,32 @@ impl Decoder {
         spread(&|| {
             let mut workspace = locked(&self.workspaces).pop().unwrap_or_default();
             workspace.solved.clear();
-            while let Some(mut column) = { locked(&columns).next() } {
-                if let Err(rows) =
-                    workspace.decode((equations, &self.changes), &encode, &mut column)
-                {
+            while let Some(column) = { locked(&columns).next() } {
+                if let Err(rows) = workspace.decode((equations, &self.changes), &encode, column) {
                     short.fetch_max(rows, Ordering::Relaxed);
                 }
-                column.clear();
             }
             locked(&self.workspaces).push(workspace);
         });
         drop(columns);
-        match short.into_inner() {
-            0 => Ok(Solved(self)),
-            rows => Err(rows),
+        if let rows @ 1.. = short.into_inner() {
+            return Err(rows);
         }
+        let rows = self.columns.take_source_rows(self.held.len());
+        Ok(Solved { wanted: Mutex::new(self.missing_spans().collect()), decoder: self, rows })
+    }
+
+    /// After a solve that fell short, rows that are worth as much as those that were added. The columns
+    /// that it could solve are in source rows.
+    pub fn rows(&self) -> impl Iterator<Item = ReceivedRow> {
+        let is_of_a_block =
+            move |id| usize::try_from(id).is_ok_and(|id| self.held.get(id) == Some(&true));
+        self.columns.rows(self.generation).filter(move |row| !is_of_a_block(row.id))
+    }
+
+    /// Forgets what was added, and frees its memory.
+    pub fn clear(&mut self) {
+        self.columns = Columns::new(self.layout.symbol_size(), 1, &self.pool);
     }
 
     fn holds(&self, block: BlockIndex) -> bool {
@@ -175,31 +189,50 @@ impl Decoder {
 }
 
 /// A generation that is solved but not yet proven. Threads may share it, each with its own spans.
-#[derive(Clone, Copy)]
-pub struct Solved<'a>(&'a Decoder);
+pub struct Solved<'a> {
+    decoder: &'a Decoder,
+    rows: SourceRows,
+    /// The missing spans that have not been released.
+    wanted: Mutex<BTreeSet<u32>>,
+}
 
 impl Solved<'_> {
     /// The spans that have a block which was not added, in rising order.
     pub fn spans(&self) -> impl Iterator<Item = u32> {
-        self.0.missing_spans()
+        self.decoder.missing_spans()
     }
 
     /// Whether a block was added, so that its holder does not need it again.
     pub fn was_added(&self, block: BlockIndex) -> bool {
-        self.0.holds(block)
+        self.decoder.holds(block)
     }
 
     /// Puts any span of the generation at the start of `buffer`, and proves it unless it is spoiled.
     pub fn prove<'a>(&self, span: u32, buffer: &'a mut [u8]) -> Option<ProvenSpan<'a>> {
-        let Decoder { coding, hashes, columns, .. } = self.0;
+        let Decoder { coding, hashes, .. } = self.decoder;
         let (bytes, first) = (&mut buffer[..self.span_len(span)], coding.blocks_in(span).start);
-        assert_eq!(coding.generation_of(first), self.0.generation, "the span is another's");
-        columns.gather(coding.rows_of(first).start as usize, bytes);
+        assert_eq!(coding.generation_of(first), self.decoder.generation, "the span is another's");
+        self.rows.gather(coding.rows_of(first).start as usize, bytes);
         hashes.prove_span(span, bytes)
     }
 
+    /// Says that one of [`Self::spans`] is not needed again. Memory is freed as soon as none of
+    /// those spans needs it, so after the first release no other span may be proven either.
+    pub fn release(&self, span: u32) {
+        let coding = &self.decoder.coding;
+        let band_of =
+            |span| coding.rows_of(coding.blocks_in(span).start).start as usize / TILE_CELLS;
+        let mut wanted = locked(&self.wanted);
+        wanted.remove(&span);
+        let mut neighbours =
+            wanted.range(..span).next_back().into_iter().chain(wanted.range(span..).next());
+        if neighbours.all(|other| band_of(*other) != band_of(span)) {
+            self.rows.free(band_of(span));
+        }
+    }
+
     fn span_len(&self, span: u32) -> usize {
-        self.0.coding.span_len(span)
+        self.decoder.coding.span_len(span)
     }
 }
 
@@ -217,18 +250,21 @@ impl Workspace {
         &mut self,
         (equations, changes): (&Equations, &Changes),
         encode: &Program,
-        column: &mut Column<'_>,
+        column: &mut Column,
     ) -> Result<(), u32> {
         if self.solved.is_empty() || self.solved != column.ids() {
             self.solved.clear();
             self.solver.solve_changed(equations, changes, column.ids())?;
             self.solved.extend(column.ids());
         }
-        let mut slices = column.slices().peekable();
-        while let Some(symbols) = slices.next() {
-            self.solver.run(symbols, &mut self.slots);
-            encode.encode(&self.slots, symbols, slices.peek().map_or(&[], |next| next));
+        let (mut slices, none) =
+            (column.slices(equations.source_rows()).peekable(), Tiles(Vec::new()));
+        while let Some(mut symbols) = slices.next() {
+            self.solver.run(&symbols, &mut self.slots);
+            encode.encode(&self.slots, &mut symbols, slices.peek().unwrap_or(&none));
         }
+        drop(slices);
+        column.note_solved(equations.source_rows());
         Ok(())
     }
 }

@@ -59,7 +59,7 @@ impl Precoder {
             for (cell, row) in symbols.iter_mut().zip(&*rows) {
                 *cell = row.as_chunks().0[slice];
             }
-            solver.run(&symbols, &mut slots);
+            solver.run(&symbols[..], &mut slots);
             for (row, cell) in rows.iter_mut().zip(slots.cells()) {
                 row.as_chunks_mut().0[slice] = *cell;
             }

@@ -4,6 +4,7 @@
 //! the cells of a slice then fit in the processor's second-level cache, and a sum in its registers.
 
 use crate::pages::Pages;
+use crate::pool::CHUNK;
 use crate::processor::{prefetch, vectorised};
 
 /// How far ahead a step's symbol is loaded into cache.
@@ -19,6 +20,31 @@ pub(super) type Index = u16;
 
 /// In place of an index, for a cell of zeros.
 pub(super) const NONE: Index = Index::MAX;
+
+/// The cells that lie together in a chunk of memory.
+pub(super) const TILE_CELLS: usize = CHUNK / CELL_BYTES;
+
+/// One slice of some symbols.
+pub(super) trait Cells<const N: usize = CELL_BYTES> {
+    fn cell(&self, index: usize) -> Option<&Cell<N>>;
+}
+
+impl<const N: usize> Cells<N> for [Cell<N>] {
+    #[inline(always)]
+    fn cell(&self, index: usize) -> Option<&Cell<N>> {
+        self.get(index)
+    }
+}
+
+/// One slice of some symbols, in chunks.
+pub(super) struct Tiles<'a>(pub Vec<&'a mut [Cell; TILE_CELLS]>);
+
+impl Cells for Tiles<'_> {
+    #[inline(always)]
+    fn cell(&self, index: usize) -> Option<&Cell> {
+        self.0.get(index / TILE_CELLS).map(|tile| &tile[index % TILE_CELLS])
+    }
+}
 
 /// The values being worked on.
 #[derive(Default)]
@@ -68,7 +94,7 @@ impl Program {
     }
 
     /// Each step adds its symbol to its sum, and sets a slot.
-    pub fn solve<const N: usize>(&self, symbols: &[Cell<N>], slots: &mut Slots<N>) {
+    pub fn solve<const N: usize>(&self, symbols: &(impl Cells<N> + ?Sized), slots: &mut Slots<N>) {
         let slots = slots.cells_mut();
         vectorised(
             #[inline(always)]
@@ -76,10 +102,10 @@ impl Program {
                 for (at, (step, terms)) in self.steps().enumerate() {
                     let ahead = self.steps.get(at + STEPS_AHEAD);
                     ahead
-                        .and_then(|step| symbols.get(usize::from(step.symbol)))
+                        .and_then(|step| symbols.cell(step.symbol.into()))
                         .into_iter()
                         .for_each(prefetch);
-                    let start = symbols.get(usize::from(step.symbol)).unwrap_or(&[0; N]);
+                    let start = symbols.cell(step.symbol.into()).unwrap_or(&[0; N]);
                     slots[usize::from(step.target)] = sum(*start, slots, terms);
                 }
             },
@@ -88,14 +114,15 @@ impl Program {
 
     /// Each step sets a symbol. Meanwhile the `next` slice is loaded into cache, in the order in
     /// which memory is fastest.
-    pub fn encode(&self, slots: &Slots, symbols: &mut [Cell], next: &[Cell]) {
+    pub fn encode(&self, slots: &Slots, symbols: &mut Tiles<'_>, next: &Tiles<'_>) {
         let slots = slots.cells();
         vectorised(
             #[inline(always)]
             || {
                 for (at, (step, terms)) in self.steps().enumerate() {
-                    next.get(at).into_iter().for_each(prefetch);
-                    symbols[usize::from(step.target)] = sum([0; _], slots, terms);
+                    next.cell(at).into_iter().for_each(prefetch);
+                    let target = usize::from(step.target);
+                    symbols.0[target / TILE_CELLS][target % TILE_CELLS] = sum([0; _], slots, terms);
                 }
             },
         );

@@ -11,7 +11,7 @@ use std::ops::Range;
 use super::RowId;
 use super::changes::{Changes, OLD_ROW};
 use super::equations::{Equations, Unknown};
-use super::program::{Cell, Index, NONE, Program, Slots};
+use super::program::{Cells, Index, NONE, Program, Slots};
 
 /// Bytes of the masks in which the inactive unknowns are traced through the first pass.
 const MASK_BYTES: usize = 64;
@@ -76,7 +76,7 @@ impl Solver {
     }
 
     /// Sets the first of `slots` to one slice of the precoded rows, from that slice of the rows.
-    pub fn run(&self, symbols: &[Cell], slots: &mut Slots) {
+    pub fn run(&self, symbols: &(impl Cells + ?Sized), slots: &mut Slots) {
         slots.reserve(self.slots);
         let cells = slots.cells_mut();
         self.inactive.iter().for_each(|&unknown| cells[usize::from(unknown)] = [0; _]);
@@ -155,7 +155,7 @@ impl Solver {
                     *byte = 1 << (bit % 8);
                 }
             }
-            self.first.solve(&[], &mut self.masks);
+            self.first.solve(&[][..], &mut self.masks);
             for (row, mask) in matrix.chunks_mut(words).zip(&self.masks.cells()[sums.clone()]) {
                 let mask = mask.as_chunks().0.iter().map(|&word| u64::from_le_bytes(word));
                 row[first / 64..].iter_mut().zip(mask).for_each(|(word, mask)| *word = mask);
