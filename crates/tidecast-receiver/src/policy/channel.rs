@@ -52,7 +52,7 @@ impl Outlook {
         self.parts.iter().chain([&self.whole]).any(|it| it.index == index && it.is_of_use())
     }
 
-    /// The seconds until the copy is verified, by the best channels.
+    /// The seconds until the copy is written, by the best channels.
     pub fn seconds(&self) -> f64 {
         self.sweeps.iter().map(|it| self.seconds_by(it)).fold(self.without_sweeps(), f64::min)
     }

@@ -9,7 +9,7 @@ use tidecast_wire::code::{Generation, MAX_ROWS};
 use tidecast_wire::time::Time;
 
 /// The rows that a slow disk's application keeps in memory.
-pub const ROWS_IN_MEMORY: u32 = MAX_ROWS + MAX_ROWS / 8;
+pub const ROWS_IN_MEMORY: u32 = MAX_ROWS + MAX_ROWS / 2;
 /// The weight of one decode in the mean of their times.
 const WEIGHT: f64 = 0.05;
 

@@ -1,6 +1,8 @@
 //! How long a console's disk takes over each way of getting a title.
+//!
+//! Every way ends with the same read-back, so that is left out of them all.
 
-/// A slow disk takes about this share of the time to read a span, to move to the next one of a generation.
+/// A slow disk takes about this share of the time to read a span, to move to another place.
 const SEEKING: f64 = 0.5;
 
 /// What an application knows of the disk that a download goes to.
@@ -22,18 +24,21 @@ pub(crate) struct Disk {
     write_rate: f64,
     read_rate: f64,
     pub is_slow: bool,
+    /// The spans that a decode writes in one piece.
+    run_spans: f64,
 }
 
 impl Disk {
     /// A fast disk waits for the processor. A console's is taken to decode three times what the
     /// fastest line on sale brings, and a decode passes over its bytes three times.
-    pub fn new(speed: Option<DiskSpeed>, fastest_line_bps: f64) -> Self {
+    pub fn new(speed: Option<DiskSpeed>, fastest_line_bps: f64, run_spans: u8) -> Self {
         let most = 3.0 * 3.0 * fastest_line_bps / 8.0;
         let rate = |rate: Option<u64>| rate.map_or(most, |it| most.min(it.max(1) as f64));
         Self {
             write_rate: rate(speed.map(|it| it.write_rate)),
             read_rate: rate(speed.map(|it| it.read_rate)),
             is_slow: speed.is_some_and(|it| it.is_slow),
+            run_spans: run_spans.into(),
         }
     }
 
@@ -43,22 +48,23 @@ impl Disk {
 
     /// Writing a generation's spans.
     pub fn writing(&self, bytes: f64) -> f64 {
-        bytes / self.write_rate + self.seeking(bytes)
+        bytes / self.write_rate + self.seeking(bytes) / self.run_spans
     }
 
     /// Keeping rows, which land in pieces of half a span.
     pub fn keeping(&self, bytes: f64) -> f64 {
-        self.writing(bytes) + self.seeking(bytes)
+        bytes / self.write_rate + 2.0 * self.seeking(bytes)
     }
 
-    /// Reading rows, writing their blocks, and reading those back.
+    /// Reading rows, solving them and writing their blocks. A fast disk waits about as long for the
+    /// processor as for its reads.
     pub fn decoding(&self, bytes: f64) -> f64 {
-        self.writing(bytes) + 2.0 * self.reading(bytes)
+        self.writing(bytes) + self.reading(bytes) * if self.is_slow { 1.0 } else { 2.0 }
     }
 
-    /// Writing blocks that come in order, and reading them back.
+    /// Writing blocks that come in order.
     pub fn streaming(&self, bytes: f64) -> f64 {
-        bytes / self.write_rate + self.reading(bytes)
+        bytes / self.write_rate
     }
 
     fn seeking(&self, bytes: f64) -> f64 {

@@ -99,19 +99,19 @@ impl Outlook {
             .or_else(to_wait_on)
     }
 
-    /// The seconds until the copy is verified, by sweeps of this one's pace.
+    /// The seconds until the copy is written, by sweeps of this one's pace.
     pub(super) fn seconds_by(&self, sweep: &SweepProspect) -> f64 {
         let (disk, bytes, needy) = (self.disk, self.generation_bytes, self.whole.need.needy as f64);
         let lacking = self.whole.need.bytes as f64 / needy;
         let swept = lacking.min(f64::from(sweep.level) * ROW_BYTES as f64);
         let preparing = disk.keeping(lacking - swept).max((lacking - swept) / self.whole.rate);
         let decoding = DOUBT * (disk.reading(bytes - swept) + disk.writing(bytes));
-        let (decoding, checking) = (decoding.max(self.decode_seconds), DOUBT * disk.reading(bytes));
+        let decoding = decoding.max(self.decode_seconds);
         // Decodes that take longer than a dwell fall behind, until a generation leaves memory undecoded.
         let spare_dwells = (f64::from(ROWS_IN_MEMORY) * ROW_BYTES as f64 / swept - 1.0).min(1.0);
         let late_share = ((decoding / sweep.dwell - 1.0) / spare_dwells).clamp(0.0, 0.5);
-        let spilling = late_share * disk.streaming(swept);
-        needy * (preparing + sweep.dwell.max(decoding + spilling + checking))
+        let spilling = late_share * (disk.streaming(swept) + disk.reading(swept));
+        needy * (preparing + sweep.dwell.max(decoding + spilling))
     }
 
     /// The soonest first.
@@ -190,7 +190,7 @@ mod tests {
             parts: vec![prospect(1, 0..50), prospect(2, 50..100)],
             sweeps: [(3, 1.5, 10), (4, 1.5, 60), (5, 2.0, 30)].map(sweep).into(),
             needs: (0..100).map(&needed).collect(),
-            disk: Disk::new(Some(speed), 1e9),
+            disk: Disk::new(Some(speed), 1e9, 1),
             decode_seconds: 0.0,
             generation_bytes: f64::from(ROWS) * row as f64,
             change: Duration::ZERO,

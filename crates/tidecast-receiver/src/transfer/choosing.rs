@@ -153,7 +153,8 @@ impl Transfer {
         };
         let whole = prospect(0);
         let parts = plan.parts().map(prospect).filter(|part| part.need.bytes > 0).collect();
-        let (disk, change) = (Disk::new(self.choice.disk, self.lines.1), self.change_time());
+        let (disk, change) =
+            (Disk::new(self.choice.disk, self.lines.1, layout.run_spans()), self.change_time());
         let sweep = |index| {
             let (sweep, clock) = (Sweep::new(plan, index)?, self.membership.keyring.elapsed(now)?);
             let (reception, dwell) = (&self.choice.reception, sweep.dwell().as_secs_f64());
