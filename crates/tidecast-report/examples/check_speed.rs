@@ -55,7 +55,7 @@ fn check_a_layer(object: &ObjectBytes) -> Result<(), Box<dyn Error>> {
     let channels = std::iter::once(0..Coding::new(&layout).generations()).collect();
     let title = Title::new(
         layout,
-        Plan { layers: vec![PACKETS], channels, dwell_ms: None },
+        Plan { layers: vec![PACKETS], channels, dwell_ms: None, short_dwell: None },
         Secret::new([1; 32]),
     );
     let (descriptor, (start, end)) = (Descriptor::new(&title, 0), Default::default());

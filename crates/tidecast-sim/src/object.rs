@@ -6,7 +6,7 @@ use std::sync::{Arc, Mutex, OnceLock};
 use rand::rngs::SmallRng;
 use rand::{Rng, RngCore, SeedableRng};
 use tidecast_sender::plan;
-use tidecast_wire::catalogue::{Plan, Provider, SWEEP_BPS, Title};
+use tidecast_wire::catalogue::{Plan, Provider, SWEEP_BPS, ShortDwell, Title};
 use tidecast_wire::code::{
     CodedRow, Coding, Generation, HashList, Precoded, Precoder, ROW_BYTES, Row, RowCheck, RowId,
 };
@@ -162,10 +162,12 @@ pub(crate) fn plan_for(layout: &Layout, scenario: &Scenario) -> Plan {
     let real_length = unscaled(layout.length());
     let real =
         Layout::new(layout.object(), real_length, plan::block_log2(real_length, &real_provider));
-    let real =
-        plan::derive(&real.expect("its real length is legal"), &real_provider, scenario.channels);
+    let real = real.expect("its real length is legal").in_long_runs();
+    let real = plan::derive(&real, &real_provider, scenario.channels);
     let mut plan = plan::derive(layout, &provider, scenario.channels);
     let Some(whole) = plan.channels.first().cloned() else { return plan };
+    let longer = |it: ShortDwell| ShortDwell { millis: unscaled(it.millis.into()) as u16, ..it };
+    plan.short_dwell = real.short_dwell.map(longer).filter(|_| layout.has_long_runs());
     let scaled = |generation: Generation| generation * whole.end / real.channels[0].end;
     let parts = real.parts().map(|index| &real.channels[usize::from(index)]);
     let parts = parts.map(|part| scaled(part.start)..scaled(part.end));

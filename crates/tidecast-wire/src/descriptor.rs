@@ -47,7 +47,7 @@ impl Descriptor {
         integers.extend(plan.channels.iter().flat_map(|run| [run.start, run.end]).map(u64::from));
         integers.extend(plan.dwell_ms.iter().flatten().copied().map(u64::from));
         let integers: Vec<_> = integers.into_iter().flat_map(u64::to_be_bytes).collect();
-        let integers = [integers, labelled_integers(layout)].concat();
+        let integers = [integers, labelled_integers(layout, plan)].concat();
         let parts: [&[u8]; _] = [incarnation.expose(), &layout.object().0, reference, &integers];
         let hash = Secret::derive("tidecast 2 descriptor", &parts);
         let [a, b, c, d, e, f, g, ..] =
@@ -130,8 +130,12 @@ impl Descriptor {
 /// The numbers that version 0.6 lacked. Each is left out while it has the value that 0.6 implied, so
 /// that older titles keep their hashes. It follows a label of eight letters, which is far larger than
 /// any of the unlabelled numbers that could be in its place.
-fn labelled_integers(layout: &Layout) -> Vec<u8> {
-    let integers = [(b"runspans", layout.has_long_runs().then_some(layout.run_spans().into()))];
+fn labelled_integers(layout: &Layout, plan: &Plan) -> Vec<u8> {
+    let integers = [
+        (b"runspans", layout.has_long_runs().then_some(layout.run_spans().into())),
+        (b"shortdms", plan.short_dwell.map(|it| it.millis.into())),
+        (b"shortdly", plan.short_dwell.map(|it| it.layers.into())),
+    ];
     let labelled = |(label, value): (&[u8; 8], Option<u64>)| Some([*label, value?.to_be_bytes()]);
     integers.into_iter().filter_map(labelled).flatten().flatten().collect()
 }

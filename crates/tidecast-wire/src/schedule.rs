@@ -2,7 +2,7 @@
 //!
 //! A layer sends the same number of packets in every epoch, evenly spaced and numbered without
 //! gaps. They carry one row after another, each from the next of the channel's generations, or
-//! in a [sweep](crate::sweep) from the one whose dwell it is.
+//! in a [sweep](crate::sweep) from the one whose dwell it is. A [short dwell](crate::catalogue::ShortDwell) is between the two.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -18,6 +18,8 @@ use crate::tesla::INTERVALS;
 const LANES: u64 = 64;
 /// Each further set of so many layers has its IDs this much higher.
 const BANK: u64 = 1 << 60;
+/// Its fraction, in 32 bits. Its multiples spread more evenly than those of any other.
+const GOLDEN_RATIO: u32 = 0x9e37_79b9;
 const EPOCH_NANOS: u64 = EPOCH_LENGTH.as_nanos() as u64;
 
 /// The schedule of one layer.
@@ -29,6 +31,7 @@ pub struct Schedule {
     generations: u64,
     lane: u64,
     sweep: Option<Sweep>,
+    short_dwell_ms: Option<u16>,
 }
 
 /// The symbol that a packet carries.
@@ -53,19 +56,29 @@ impl Schedule {
             generations: generations.len() as u64,
             lane: u64::from(channel) * MAX_LAYERS as u64 + u64::from(layer),
             sweep: Sweep::new(plan, channel),
+            short_dwell_ms: plan
+                .short_dwell
+                .filter(|it| channel == 0 && layer < it.layers)
+                .map(|it| it.millis),
         }
+    }
+
+    /// The same with every row of the next generation, for a count that need not know which rows came.
+    pub fn without_short_dwell(self) -> Self {
+        Self { short_dwell_ms: None, ..self }
     }
 
     /// What packet `number` carries.
     pub fn place(&self, number: u64) -> Place {
         let slot = number / self.columns;
-        let (generation, round) = match self.sweep {
-            Some(sweep) => {
+        let (generation, round) = match (self.sweep, self.short_dwell_ms) {
+            (Some(sweep), _) => {
                 let first = u128::from(slot * self.columns);
                 let millis = first * EPOCH_LENGTH.as_millis() / u128::from(self.packets);
                 (sweep.generation_in(sweep.dwells_at(millis)), slot)
             }
-            None => (
+            (None, Some(millis)) => (self.generation_in_lap(slot, millis), slot),
+            (None, None) => (
                 self.first_generation + (slot % self.generations) as Generation,
                 slot / self.generations,
             ),
@@ -112,6 +125,20 @@ impl Schedule {
         self.sequence(number)
             .saturating_mul(INTERVALS)
             .saturating_add(self.scale(number, INTERVALS))
+    }
+
+    /// A *lap* has one short dwell on each generation, and the layer's rows that start in it are spread evenly over them.
+    /// They seldom divide exactly, so the generations that get one more move on by the golden ratio with each lap.
+    fn generation_in_lap(&self, slot: u64, dwell_millis: u16) -> Generation {
+        // Time is counted in units that make both a row and a lap whole numbers.
+        let row = u128::from(self.columns) * EPOCH_LENGTH.as_millis();
+        let lap = u128::from(self.generations * u64::from(dwell_millis)) * u128::from(self.packets);
+        let laps = u128::from(slot) * row / lap;
+        let [first, end] = [laps, laps + 1].map(|laps| (laps * lap).div_ceil(row));
+        let (nth, rows) = ((u128::from(slot) - first) as u64, (end - first) as u64);
+        let shift =
+            (u64::from((laps as u32).wrapping_mul(GOLDEN_RATIO)) * self.generations) >> u32::BITS;
+        ((nth * self.generations + shift) / rows) as Generation
     }
 
     /// When a packet is due, in an epoch of so many `units`: in the middle of its share.

@@ -135,8 +135,12 @@ mod tests {
     fn a_forgery_is_early_with_a_false_tag_or_late_with_a_true_one() {
         let object = vec![0; 4 << 14];
         let layout = Layout::new(ObjectId(*blake3::hash(&object).as_bytes()), 4 << 14, 14).unwrap();
-        let plan =
-            Plan { layers: vec![400], channels: std::iter::once(0..1).collect(), dwell_ms: None };
+        let plan = Plan {
+            layers: vec![400],
+            channels: std::iter::once(0..1).collect(),
+            dwell_ms: None,
+            short_dwell: None,
+        };
         let descriptor = Descriptor::new(&Title::new(layout, plan, Secret::new([1; 32])), 0);
         let (start, end) = Default::default();
         let epoch = Epoch { sequence: 3, start, end, secret: Secret::new([2; 32]) };

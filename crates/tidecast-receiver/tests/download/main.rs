@@ -18,7 +18,12 @@ fn at(millis: u64) -> Time {
 }
 
 fn plan(layers: &[u32]) -> Plan {
-    Plan { layers: layers.to_vec(), channels: std::iter::once(0..1).collect(), dwell_ms: None }
+    Plan {
+        layers: layers.to_vec(),
+        channels: std::iter::once(0..1).collect(),
+        dwell_ms: None,
+        short_dwell: None,
+    }
 }
 
 fn offer() -> Offer {

@@ -51,6 +51,7 @@ impl Channel {
             layers: LAYERS.into(),
             channels: std::iter::once(0..1).collect(),
             dwell_ms: None,
+            short_dwell: None,
         };
         let title = Title::new(layout, plan, Secret::new([1; 32]));
         Self { descriptor: Descriptor::new(&title, 0), rows: Precoded::of(&layout, &bytes).into() }

@@ -69,6 +69,7 @@ impl Edge {
             layers: LAYERS.into(),
             channels: std::iter::once(0..1).collect(),
             dwell_ms: None,
+            short_dwell: None,
         };
         let title = Title::new(layout, plan, Secret::new([1; 32]));
         let title = |number: usize| {

@@ -2,8 +2,9 @@
 
 use std::ops::RangeInclusive;
 
-use super::Plan;
+use super::{Plan, ShortDwell};
 use crate::code::{Coding, Generation};
+use crate::ids::LayerIndex;
 use crate::layout::Layout;
 use crate::sweep::generation_bits;
 
@@ -14,13 +15,21 @@ const SEVERAL_FROM: (u64, u64) = (1_000_000_000, 150_000_000);
 const PART_ENDS: [Generation; 5] = [20, 48, 72, 90, 100];
 /// The same, where groups are short.
 const FEW_PART_ENDS: [Generation; 2] = [85, 100];
-/// A hard disk can just write and check this much.
-const FAST: u64 = 270_000_000;
+/// A slow hard disk can just write this much.
+const FAST: u64 = 480_000_000;
+/// The usual eMMC can just write this much, and a line of 300 Mbit/s can just carry it.
+const USUAL: u64 = 290_000_000;
 /// Slow eMMC can just write this much.
-const SLOW: u64 = 210_000_000;
+const SLOW: u64 = 240_000_000;
 /// The pace of each sweep, which is the rate of layers that bring a whole generation in its dwell. A generation
 /// that a console has missed comes again after a lap, divided by the number of sweeps of that pace.
-pub const SWEEP_BPS: [u64; 10] = [FAST, SLOW, FAST, SLOW, FAST, FAST, SLOW, FAST, SLOW, FAST];
+pub const SWEEP_BPS: [u64; 10] = [USUAL, SLOW, FAST, USUAL, SLOW, FAST, USUAL, FAST, USUAL, SLOW];
+/// With fewer generations, a console's memory already gathers as much of each as a short dwell would bring.
+const SHORT_DWELL_FROM: Generation = 150;
+/// A line of 300 Mbit/s brings 700 kB in this time, which a hard disk takes about as long to write as to seek.
+const SHORT_DWELL_MILLIS: u16 = 20;
+/// No slow disk takes more. Faster layers fill every generation evenly, so that a dip costs fast lines less.
+const SHORT_DWELL_BPS: u64 = 520_000_000;
 
 impl Plan {
     /// The plan for consoles on lines of these rates, with at most `most_groups` layers in all.
@@ -32,6 +41,12 @@ impl Plan {
         let mut plan = Self::of_one_channel(layout, lines_bps.clone(), most_groups);
         if layout.length() <= SEVERAL_FROM.0 || *lines_bps.end() <= SEVERAL_FROM.1 {
             return plan;
+        }
+        if layout.has_long_runs() && plan.channels[0].end >= SHORT_DWELL_FROM {
+            let is_slow = |layers: &LayerIndex| plan.prefix_bps(layout, *layers) <= SHORT_DWELL_BPS;
+            let layers = (1..=plan.ordinary_layers()).take_while(is_slow).last();
+            plan.short_dwell =
+                layers.map(|layers| ShortDwell { millis: SHORT_DWELL_MILLIS, layers });
         }
         let most = most_groups.map_or(usize::MAX, |most| most as usize / plan.layers.len());
         if most > PART_ENDS.len() {

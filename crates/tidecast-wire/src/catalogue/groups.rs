@@ -213,7 +213,12 @@ mod tests {
     fn titles_share_only_the_groups_that_their_layers_use() {
         let at = |first| Title {
             first_group: Some([232, 7, 0, first].into()),
-            plan: Plan { layers: vec![1; 8], channels: Vec::from_iter(Some(0..1)), dwell_ms: None },
+            plan: Plan {
+                layers: vec![1; 8],
+                channels: Vec::from_iter(Some(0..1)),
+                dwell_ms: None,
+                short_dwell: None,
+            },
             ..Title::reserved(0, None, None)
         };
         assert!(at(0).shares_groups_with(&at(7)) && !at(0).shares_groups_with(&at(8)));

@@ -40,7 +40,12 @@ impl Plan {
         let layers: Vec<_> = rates.into_iter().take(most_groups).map(whole).collect();
 
         let generations = Coding::new(layout).generations();
-        Self { layers, channels: std::iter::once(0..generations).collect(), dwell_ms: None }
+        Self {
+            layers,
+            channels: std::iter::once(0..generations).collect(),
+            dwell_ms: None,
+            short_dwell: None,
+        }
     }
 }
 

@@ -21,7 +21,7 @@ use serde::{Deserialize, Serialize};
 pub use self::branch::{Branch, Move};
 pub use self::channels::SWEEP_BPS;
 pub use self::parts::HELD;
-pub use self::plan::{MAX_CHANNELS, MAX_LAYERS, Plan, PlanError};
+pub use self::plan::{MAX_CHANNELS, MAX_LAYERS, Plan, PlanError, ShortDwell};
 pub use self::products::Products;
 pub use crate::ids::LayerIndex;
 use crate::ids::{ConsoleId, EdgeId, Name};

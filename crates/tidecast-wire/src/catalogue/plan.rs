@@ -34,6 +34,23 @@ pub struct Plan {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[n(2)]
     pub dwell_ms: Option<Vec<u32>>,
+    /// How its first channel stays on each generation, unless every row is of the next.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[n(3)]
+    pub short_dwell: Option<ShortDwell>,
+}
+
+/// The lower layers of a large title's first channel stay together on each generation for a moment.
+/// A console then gets a generation's rows in bursts, which a slow disk can write in one piece.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
+#[cbor(map)]
+pub struct ShortDwell {
+    /// How long that is.
+    #[n(0)]
+    pub millis: u16,
+    /// How many layers do so.
+    #[n(1)]
+    pub layers: LayerIndex,
 }
 
 /// Why a plan can't be followed.
@@ -54,6 +71,9 @@ pub enum PlanError {
     /// It has a dwell of no length, or one and no sweep.
     #[error("a dwell needs a sweep, and lasts a millisecond at least")]
     Dwell,
+    /// Its short dwell has no length, or version 0.6 could be offered it.
+    #[error("a short dwell needs a title with long runs, and lasts a millisecond at least")]
+    ShortDwell,
 }
 
 impl Plan {
@@ -85,6 +105,9 @@ impl Plan {
         if !self.dwell_ms.as_ref().is_none_or(fits) || !self.sweeps().all(is_whole) {
             return Err(PlanError::Dwell);
         }
+        if self.short_dwell.is_some_and(|it| it.millis == 0 || !layout.has_long_runs()) {
+            return Err(PlanError::ShortDwell);
+        }
         let (whole, parts) = self.channels[..self.parts().end.into()].split_at(1);
         if covers(whole) && (parts.is_empty() || covers(parts)) {
             Ok(())
@@ -107,7 +130,7 @@ impl Plan {
             return Self::default();
         }
         let dwell_ms = self.dwell_ms.clone().filter(|_| channels.len() > 1);
-        Self { layers: self.layers.clone(), channels, dwell_ms }
+        Self { layers: self.layers.clone(), channels, dwell_ms, short_dwell: self.short_dwell }
     }
 
     /// The channels that are parts.

@@ -13,6 +13,7 @@ const SOURCE: IpAddr = IpAddr::V4(Ipv4Addr::LOCALHOST);
 fn title(channels: usize, first_group: Option<IpAddr>) -> Title {
     let plan = Plan {
         dwell_ms: None,
+        short_dwell: None,
         layers: vec![1; MAX_LAYERS],
         channels: std::iter::repeat_n(0..1, channels).collect(),
     };

@@ -5,7 +5,7 @@ use std::time::Duration;
 use proptest::collection::vec;
 use proptest::prelude::*;
 use proptest::sample::Index;
-use tidecast_wire::catalogue::{Epoch, Plan, Title};
+use tidecast_wire::catalogue::{Epoch, Plan, ShortDwell, Title};
 use tidecast_wire::code::ROW_BYTES;
 use tidecast_wire::descriptor::Descriptor;
 use tidecast_wire::ids::{ObjectId, layer_id, split_layer_id};
@@ -79,6 +79,9 @@ fn whatever_decides_a_packets_bytes_changes_every_key() {
         |title| title.layout = title.layout.with_mtu(1280.try_into().unwrap()),
         |title| title.layout = title.layout.in_long_runs(),
         |title| title.layout = title.layout.with_run_spans(8).unwrap(),
+        |title| title.plan.short_dwell = Some(ShortDwell { millis: 20, layers: 1 }),
+        |title| title.plan.short_dwell = Some(ShortDwell { millis: 20, layers: 2 }),
+        |title| title.plan.short_dwell = Some(ShortDwell { millis: 21, layers: 2 }),
         |title| title.plan.layers[1] += 1,
         |title| title.plan.layers.push(800),
         |title| title.plan.channels = vec![0..6, 0..4, 4..6],
@@ -87,8 +90,12 @@ fn whatever_decides_a_packets_bytes_changes_every_key() {
     ];
     let mut seen = BTreeSet::new();
     for change in changes {
-        let plan =
-            Plan { layers: vec![800, 800], channels: vec![0..6, 0..5, 5..6], dwell_ms: None };
+        let plan = Plan {
+            layers: vec![800, 800],
+            channels: vec![0..6, 0..5, 5..6],
+            dwell_ms: None,
+            short_dwell: None,
+        };
         let mut title = Title { plan, ..Title::new(layout, Plan::default(), Secret::new([1; 32])) };
         change(&mut title);
         let mut streams = BTreeSet::new();

@@ -63,14 +63,16 @@ fn a_plan_that_cannot_be_followed_is_refused() {
     let layout = layout(1 << 28);
     let all = Coding::new(&layout).generations();
     let with = |channels: &[_]| {
-        Plan { layers: vec![9], channels: channels.into(), dwell_ms: None }.check(&layout)
+        Plan { layers: vec![9], channels: channels.into(), dwell_ms: None, short_dwell: None }
+            .check(&layout)
     };
     assert_eq!(with(&[0..all, 0..2, 2..all]), Ok(()));
     assert_eq!(with(&[0..all, 0..2, 3..all]), Err(PlanError::Coverage));
     assert_eq!(with(&[0..all, 0..all, all..all]), Err(PlanError::Coverage));
     assert_eq!(with(&vec![0..all; 17]), Err(PlanError::Channels(17)));
     let dwelling = |dwell_ms, count| {
-        Plan { layers: vec![9], channels: vec![0..all; count], dwell_ms }.check(&layout)
+        Plan { layers: vec![9], channels: vec![0..all; count], dwell_ms, short_dwell: None }
+            .check(&layout)
     };
     assert_eq!(
         (dwelling(Some(vec![1, 2]), 3), dwelling(None, 3)),
@@ -80,8 +82,12 @@ fn a_plan_that_cannot_be_followed_is_refused() {
         [vec![1, 0], vec![1; 3], vec![]].map(|it| dwelling(Some(it), 3)),
         [Err(PlanError::Dwell); 3]
     );
-    let over_a_part =
-        Plan { layers: vec![9], channels: vec![0..all, 0..2], dwell_ms: Some(vec![1]) };
+    let over_a_part = Plan {
+        layers: vec![9],
+        channels: vec![0..all, 0..2],
+        dwell_ms: Some(vec![1]),
+        short_dwell: None,
+    };
     assert_eq!(over_a_part.check(&layout), Err(PlanError::Dwell));
     assert_eq!(with(&[]), Err(PlanError::Channels(0)));
     assert_eq!(plan(&[9], all + 1).check(&layout), Err(PlanError::Coverage));

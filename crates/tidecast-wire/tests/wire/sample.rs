@@ -17,6 +17,7 @@ pub fn plan(layers: &[u32], generations: u32) -> Plan {
         layers: layers.into(),
         channels: std::iter::once(0..generations).collect(),
         dwell_ms: None,
+        short_dwell: None,
     }
 }
 

@@ -2,7 +2,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use proptest::prelude::*;
-use tidecast_wire::catalogue::{EPOCH_LENGTH, MAX_LAYERS, Plan};
+use tidecast_wire::catalogue::{EPOCH_LENGTH, MAX_LAYERS, Plan, ShortDwell};
 use tidecast_wire::code::{FIRST_CODED_ROW, MAX_COLUMNS, ROW_BYTES};
 use tidecast_wire::ids::ObjectId;
 use tidecast_wire::layout::Layout;
@@ -30,8 +30,12 @@ fn a_row_and_its_key_fill_the_fewest_packets_that_fit_any_mtu() {
 
 #[test]
 fn a_layer_takes_its_channels_generations_in_turn_and_shares_no_symbol_with_another() {
-    let plan =
-        Plan { layers: vec![100; MAX_LAYERS], channels: vec![0..6, 0..5, 5..6], dwell_ms: None };
+    let plan = Plan {
+        layers: vec![100; MAX_LAYERS],
+        channels: vec![0..6, 0..5, 5..6],
+        dwell_ms: None,
+        short_dwell: None,
+    };
     let mut seen = BTreeSet::new();
     for (channel, generations) in (0..).zip(&plan.channels) {
         for layer in 0..MAX_LAYERS as u8 {
@@ -53,7 +57,8 @@ fn all_layers_of_a_sweep_stay_on_one_generation_and_share_no_row_with_another_ch
     // The seconds of each sweep's dwell, and its first generation.
     let sweeps = [(2, 0), (1, 0), (2, 1), (2, 2), (1, 3), (2, 3), (2, 4), (2, 5)];
     let dwell_ms = Some(Vec::from(sweeps.map(|(dwell, _)| 1000 * dwell as u32)));
-    let plan = Plan { layers: vec![130, 1300], channels: vec![0..6; 9], dwell_ms };
+    let plan =
+        Plan { layers: vec![130, 1300], channels: vec![0..6; 9], dwell_ms, short_dwell: None };
     let mut seen = BTreeSet::new();
     for (channel, layer) in (0..9).flat_map(|channel| [(channel, 0), (channel, 1)]) {
         let schedule = Schedule::new(&layout(), &plan, channel, layer);
@@ -67,6 +72,32 @@ fn all_layers_of_a_sweep_stay_on_one_generation_and_share_no_row_with_another_ch
         }
     }
     assert!(Schedule::new(&layout(), &plan, 6, 0).place(u64::MAX).generation < 6);
+}
+
+#[test]
+fn in_a_short_dwell_the_layers_stay_together_and_each_fills_the_generations_evenly() {
+    // In the second and third, a lap has a whole number of rows, or of half rows, that the generations don't divide.
+    let layers = vec![123_456, 15_600, 14_625, 417, 123_456];
+    let short_dwell = Some(ShortDwell { millis: 20, layers: 4 });
+    let plan = Plan { layers, channels: vec![0..200; 1], dwell_ms: None, short_dwell };
+    for layer in 0..5 {
+        let (schedule, mut counts) = (Schedule::new(&layout(), &plan, 0, layer), [0; 200]);
+        let row_millis = 13 * 10_000 / u128::from(plan.layers[usize::from(layer)]);
+        for (slot, number) in (0..schedule.numbers(200).start).step_by(13).enumerate() {
+            let generation = schedule.place(number).generation;
+            counts[generation as usize] += 1;
+            let millis =
+                10_000 * u128::from(schedule.sequence(number)) + schedule.due(number).as_millis();
+            let off = (millis / 20 % 200).abs_diff(generation.into());
+            match layer {
+                4 => assert_eq!(generation as usize, slot % 200),
+                _ => assert!(off.min(200 - off) <= 1 + 2 * row_millis / 20, "layer {layer}"),
+            }
+        }
+        let spread = counts.iter().max().unwrap() - counts.iter().min().unwrap();
+        assert!(spread <= 30, "layer {layer} has {counts:?}");
+    }
+    assert!(Schedule::new(&layout(), &plan, 0, 3).place(u64::MAX).generation < 200);
 }
 
 proptest! {

@@ -404,7 +404,12 @@ fn a_withdrawal_that_returns_calls_off_a_newer_move_to_its_build() {
 /// Lists a title of one channel, at one of the two places in the range.
 fn list_at<'a>(history: &'a mut History, title: &str, place: u8) -> &'a mut History {
     let layout = Layout::new(ObjectId([1; 32]), 1000, 16).unwrap();
-    let plan = Plan { layers: vec![1; 8], channels: Vec::from_iter(Some(0..1)), dwell_ms: None };
+    let plan = Plan {
+        layers: vec![1; 8],
+        channels: Vec::from_iter(Some(0..1)),
+        dwell_ms: None,
+        short_dwell: None,
+    };
     let first_group = Some([232, 7, 0, 16 * place].into());
     let listed = Title { first_group, ..Title::new(layout, plan, Secret::new([0; 32])) };
     history.ask(Edit::Publish(name(title), listed), false)

@@ -16,6 +16,8 @@ impl Ledger {
         for PacketRun { schedule, generations, numbers, lost } in
             std::mem::take(&mut self.uncounted)
         {
+            // A short dwell's bursts even out over a download, and following them would cost a step for every row.
+            let schedule = schedule.without_short_dwell();
             // After so many packets, a layer is back at the same column of the same generation.
             let round = generations.len() as u64 * columns;
             let rounds = (numbers.end - numbers.start) / round;

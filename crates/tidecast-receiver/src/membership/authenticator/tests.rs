@@ -24,8 +24,12 @@ fn judge(
     discloses: impl Fn(&Packet) -> bool,
 ) -> (Vec<Packet>, usize) {
     let layout = Layout::new(ObjectId([0; 32]), 1 << 20, 14).unwrap();
-    let plan =
-        Plan { layers: vec![800], channels: std::iter::once(0..1).collect(), dwell_ms: None };
+    let plan = Plan {
+        layers: vec![800],
+        channels: std::iter::once(0..1).collect(),
+        dwell_ms: None,
+        short_dwell: None,
+    };
     let channel = Descriptor::new(&Title::new(layout, plan, Secret::new([1; 32])), 0);
     let (keys, mut tagger) = (channel.chain_keys(0), Tagger::new(channel.channel_id()));
     let mut authenticator = Authenticator::new(channel.channel_id(), 2);
