@@ -21,7 +21,9 @@ def rows_of_generations(length: int) -> list[list[int]]:
     spans = [range(start, min(start + span, length), ROW_BYTES) for start in range(0, length, span)]
     least = -(-len(spans) // (MOST_ROWS * ROW_BYTES // span))
     generations = min(range(least, min(least + 8, len(spans)) + 1), key=lambda g: g * (sum(map(len, spans[::g])) + 8))
-    # A new title's generations are one run each.
+    if length <= 10**9:
+        return [[offset for rows in spans[first::generations] for offset in rows] for first in range(generations)]
+    # A long file's generations are one run each.
     ends = list(accumulate((len(spans[first::generations]) for first in range(generations)), initial=0))
     return [[offset for rows in spans[start:end] for offset in rows] for start, end in pairwise(ends)]
 

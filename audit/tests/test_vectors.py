@@ -15,7 +15,7 @@ def test_keys_match_rfc_9001_appendix_a() -> None:
 
 
 @pytest.mark.parametrize(
-    ("length", "shape"), [(1, (1, 1, 1)), (51_000_000, (2, 1568, 1545)), (1_200_000_000, (31, 2368, 2267))]
+    ("length", "shape"), [(1, (1, 1, 1)), (51_000_000, (2, 1561, 1552)), (1_200_000_000, (31, 2368, 2267))]
 )
 def test_generations_match_the_manual(length: int, shape: tuple[int, int, int]) -> None:
     generations = rows_of_generations(length)

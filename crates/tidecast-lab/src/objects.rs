@@ -59,7 +59,7 @@ pub(crate) fn import(
             false => bytes.fill(offset, buffer),
         };
         let layout = tidecast_store::import(folder, size, plan::block_log2(size, provider), &read);
-        let layout = layout.map_err(cannot("store an object"))?.in_long_runs();
+        let layout = layout.map_err(cannot("store an object"))?.in_runs_of_a_file();
         let path = tidecast_store::precoded_path(folder, &layout);
         let copy = PrecodedCopy { layout, path, filled: scenario.objects[index].filled };
         copy.check(&bytes).at(&copy.path).map(|()| copy)

@@ -132,7 +132,7 @@ impl ObjectBytes {
 /// The spans and generations of an object of this size, with the largest blocks.
 pub(crate) fn coding_of(size: u64) -> Option<Coding> {
     Some(Coding::new(
-        &Layout::new(ObjectId::of_nothing(), size, *BLOCK_LOG2.end()).ok()?.in_long_runs(),
+        &Layout::new(ObjectId::of_nothing(), size, *BLOCK_LOG2.end()).ok()?.in_runs_of_a_file(),
     ))
 }
 

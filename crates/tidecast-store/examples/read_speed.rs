@@ -38,7 +38,7 @@ fn main() -> Result<(), Box<dyn Error>> {
         let read = |buffer, block| object.read(block, buffer).map(|block| block.into_buffer());
         Ok((0..layout.blocks()).try_fold(Vec::new(), read).map(drop)?)
     })?;
-    let precoded = precoded_path(folder.path(), &layout.in_long_runs());
+    let precoded = precoded_path(folder.path(), &layout.in_runs_of_a_file());
     std::io::copy(&mut File::open(&precoded)?, &mut std::io::sink())?;
     report("rows from the page cache", length, || Ok(read_rows(&object, length)?))?;
     for threads in [1, 4, 16] {
@@ -57,7 +57,7 @@ fn main() -> Result<(), Box<dyn Error>> {
 
 /// Makes so many bytes of new rows, from each generation in turn, as an edge does.
 fn read_rows(object: &StoredObject, bytes: u64) -> std::io::Result<()> {
-    let layout = object.layout().in_long_runs();
+    let layout = object.layout().in_runs_of_a_file();
     let generations = (0..Coding::new(&layout).generations()).cycle();
     let first = FIRST_CODED_ROW + u64::from(rand::random::<u32>());
     let mut rows = generations.zip(first..first + bytes / ROW_BYTES as u64);

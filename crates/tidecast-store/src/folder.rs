@@ -34,7 +34,7 @@ pub(crate) const KEEP_FREE: u64 = 32 << 20;
 const IMPORT_WRITEBACK: u64 = 2 << 20;
 
 /// Puts an object into a store's folder, precoded, with no fleet involved, and returns its
-/// [stored](Layout::stored) layout. It is precoded [in long runs](Layout::in_long_runs), as a new title is.
+/// [stored](Layout::stored) layout. It is precoded [as a file](Layout::in_runs_of_a_file).
 ///
 /// `read` fills a buffer from an offset, and is called from several threads, once for each block.
 /// Blocks of zeros, and generations that have no others, are left as holes that take no room.
@@ -45,7 +45,7 @@ pub fn import(
     block_log2: u8,
     read: &(dyn Fn(u64, &mut [u8]) -> io::Result<()> + Sync),
 ) -> Result<Layout, Error> {
-    let shape = index::shape(length, block_log2)?.in_long_runs();
+    let shape = index::shape(length, block_log2)?.in_runs_of_a_file();
     let folder = Folder::open(folder)?;
     let failed = Error::writing(&folder.path, stored_bytes(&shape));
     let scratch = tempfile::Builder::new().prefix("import").tempdir_in(&folder.path);
@@ -73,7 +73,7 @@ pub fn import(
     let object = index::build(&shape, &copy, &files.proofs).map_err(&failed)?;
     let layout = Layout::new(object, length, block_log2)?;
     let (files, precoded) =
-        (BlockFiles { layout, ..files }, PrecodedFile::new(&layout.in_long_runs(), precoded));
+        (BlockFiles { layout, ..files }, PrecodedFile::new(&layout.in_runs_of_a_file(), precoded));
     let read = |block, buffer| prove(&layout, block, || files.read_block(block, buffer));
     let precode = |generation| {
         if !has_bytes[generation as usize].load(Relaxed) {

@@ -192,7 +192,7 @@ mod tests {
                 out.copy_from_slice(&bytes[offset as usize..][..out.len()]);
                 Ok(())
             };
-            let layout = import(root.path(), length as u64, 16, &read).unwrap().in_long_runs();
+            let layout = import(root.path(), length as u64, 16, &read).unwrap();
             let path = precoded_path(root.path(), &layout);
             Self { truth: fs::read(&path).unwrap(), root, layout, path, bytes }
         }
@@ -235,11 +235,7 @@ mod tests {
                 File::options().write(true).open(&stored.path).unwrap().set_len(second + 9).unwrap()
             },
             // The power failed before the seal was written, and with a row half written.
-            &|| {
-                [0, second + 70_000]
-                    .into_iter()
-                    .for_each(|at| stored.flip("precoded-1-runs-98", at))
-            },
+            &|| [0, second + 70_000].into_iter().for_each(|at| stored.flip("precoded-1", at)),
         ];
         for mishap in mishaps {
             mishap();
@@ -258,15 +254,15 @@ mod tests {
     #[tokio::test]
     async fn titles_of_one_object_in_two_layouts_each_get_only_their_own_rows() {
         let stored = Stored::new(51_000_000);
-        let (object, layouts) = (stored.open(), [stored.layout, stored.layout.stored()]);
+        let (object, layouts) = (stored.open(), [stored.layout, stored.layout.in_long_runs()]);
         let row = |layout| object.read_row(layout, 1, FIRST_CODED_ROW, Wait::ForDisk).ok();
         let truths = layouts.map(|it| Precoded::of(&it, &stored.bytes).row(1, FIRST_CODED_ROW));
         assert_ne!(truths[0].bytes(), truths[1].bytes());
         assert!(!object.is_precoded(&layouts[1]) && row(&layouts[1]).is_none());
 
         // Even a sealed file under the other's name gives no row.
-        let strided = precoded_path(stored.root.path(), &layouts[1]);
-        fs::copy(&stored.path, &strided).unwrap();
+        let other = precoded_path(stored.root.path(), &layouts[1]);
+        fs::copy(&stored.path, &other).unwrap();
         let misled = stored.open();
         assert!(misled.is_precoded(&layouts[1]));
         assert!(misled.read_row(&layouts[1], 1, FIRST_CODED_ROW, Wait::ForDisk).is_err());
@@ -278,7 +274,7 @@ mod tests {
 
         object.delete_row_set(&layouts[1]).unwrap();
         assert_eq!(layouts.each_ref().map(row), [Some(truths[0].clone()), None]);
-        assert!(!strided.exists() && stored.is_right());
+        assert!(!other.exists() && stored.is_right());
     }
 
     #[tokio::test]

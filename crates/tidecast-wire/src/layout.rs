@@ -15,6 +15,8 @@ use crate::tesla::ChainKey;
 
 /// The largest object.
 pub const MAX_OBJECT_BYTES: u64 = 1 << 38;
+/// A title of up to this length has one channel. Most disks decode it in a small share of its download.
+pub(crate) const SHORT_TITLE_BYTES: u64 = 1_000_000_000;
 /// The most blocks in an object.
 pub const MAX_BLOCKS: u64 = 1 << 20;
 /// Block sizes, as powers of two: 16 to 256 KiB.
@@ -95,13 +97,25 @@ impl Layout {
         Ok(Self { run_spans, ..self })
     }
 
-    /// The same blocks, with each generation in one run, as new titles have them.
+    /// The same blocks, with each generation in one run, as a new build's parts have them.
     ///
     /// An object of one generation is in one run anyway. It keeps runs of one span, which version 0.6 can follow.
     pub fn in_long_runs(self) -> Self {
         let coding = Coding::new(&self);
         let spans = if coding.generations() > 1 { coding.spans_of(0).len() } else { 1 };
         Self { run_spans: spans as u8, ..self }
+    }
+
+    /// The same blocks in the runs of a new title that is a single file.
+    ///
+    /// A short one has one channel, which gives every generation an equal share. What a console has
+    /// of it already, as from an old version, then saves time only if runs of one span spread that evenly.
+    pub fn in_runs_of_a_file(self) -> Self {
+        if self.length > SHORT_TITLE_BYTES {
+            self.in_long_runs()
+        } else {
+            Self { run_spans: 1, ..self }
+        }
     }
 
     /// The layout by which edges' stores and consoles' sinks know the object. Its blocks depend on

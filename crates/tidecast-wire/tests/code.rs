@@ -303,7 +303,7 @@ fn the_format_is_as_documented() {
     let page = include_str!("../../../docs/internals/code.md");
     let mut lines = Vec::new();
     for length in [1, 51_000_000, 200_000_000, 1_200_000_000, 48_000_000_000] {
-        let layout = Layout::new(ObjectId([0; 32]), length, 18).unwrap().in_long_runs();
+        let layout = Layout::new(ObjectId([0; 32]), length, 18).unwrap().in_runs_of_a_file();
         let (coding, run) = (Coding::new(&layout), layout.run_spans());
         let (spans, generations) = (coding.spans(), coding.generations());
         let (first, last) = (coding.rows(0), coding.rows(generations - 1));

@@ -1,4 +1,4 @@
-"""One object is a title of 0.6 (TIDECAST_0_6), with runs of one span, and after the upgrade a second title with long runs.
+"""One folder is a build of 0.6 (TIDECAST_0_6), in runs of one span, and after the upgrade a second build in long runs.
 
 Expected:
 
@@ -13,7 +13,7 @@ import re
 import signal
 from pathlib import Path
 
-from harness import MB, PROGRAM, bug, fine, need, until
+from harness import MB, PROGRAM, bug, fine, need, sh, until
 from harness.bridge import host
 from harness.commands import Commands, last_line
 from harness.provider import Provider
@@ -36,15 +36,18 @@ def begin(commands, name, copy):
 def shares(commands, name, copy):
     """The shares of the title that came by multicast and by unicast."""
     result = lab.finish(begin(commands, name, copy), quiet=True)
-    expect(result.code == 0 and Path(copy).read_bytes() == Path("old.bin").read_bytes(), last_line(result))
-    Path(copy).unlink()
+    found = Path(copy) if name == "file" else Path(copy, "main.pak")
+    expect(result.code == 0 and found.read_bytes() == Path("file.bin").read_bytes(), last_line(result))
+    sh("rm", "-r", copy)
     found = re.search(r"([\d.]+) (\w+) came by multicast and ([\d.]+) (\w+) by unicast", result.text)
     units = {"B": 1, "kB": 1000, "MB": 1_000_000}
     return [float(found[at]) * units[found[at + 1]] / SIZE for at in (1, 3)]
 
 
 def precoded():
-    return sorted(path.name for path in Path("host-0/data").rglob("precoded-*"))
+    """The names of the precoded files of each copy of the folder."""
+    copies = (it.parent for it in Path("host-0/data").rglob("data") if it.stat().st_size > SIZE)
+    return [sorted(re.sub(r"runs-\d+", "runs", path.name) for path in it.glob("precoded-*")) for it in copies]
 
 
 def upgrade(n):
@@ -53,16 +56,17 @@ def upgrade(n):
     need(lab.is_ready(), f"the fleet is not ready once edge {n} is upgraded")
 
 
-def publish_again(name):
-    Path(f"{name}.bin").symlink_to("old.bin")
-    lab.title(name, SIZE)
+def publish(name):
+    lab.admin(f"publish game --name {name} --no-patches", quiet=True)
 
 
 lab.program = OLD
 lab.found(3)
 host("home", 200)
-lab.title("old", SIZE)
-begun, rows = begin(old, "old", "resumed"), Path("resumed.partial-rows")
+lab.title("file", SIZE)
+sh("install", "-D", "-m644", "file.bin", "game/main.pak")
+publish("old")
+begun, rows = begin(old, "file", "resumed"), Path("resumed.partial-rows")
 need(until(lambda: rows.exists() and rows.stat().st_blocks * 512 > SIZE / 3, 60, 0.02), "0.6 kept no rows")
 begun.send_signal(signal.SIGINT)
 need(lab.finish(begun, quiet=True).code != 0, "0.6 finished before it was stopped")
@@ -70,14 +74,14 @@ need(lab.finish(begun, quiet=True).code != 0, "0.6 finished before it was stoppe
 lab.program = PROGRAM
 upgrade(0)
 upgrade(1)
-publish_again("meanwhile")
-expect(precoded() == ["precoded-1"], f"before the format rose, the edge has {precoded()}")
+publish("meanwhile")
+expect(precoded() == [["precoded-1"]], f"before the format rose, the edge has {precoded()}")
 upgrade(2)
 need(until(lambda: lab.status()["format"] == 2, 20), "the format has not risen")
-publish_again("new")
-expect(until(lambda: precoded() == ["precoded-1", "precoded-1-runs-120"], 20), f"the edge has {precoded()}")
+publish("new")
+expect(until(lambda: precoded() == [["precoded-1", "precoded-1-runs"]], 20), f"the edge has {precoded()}")
 
-expect(sum(shares(lab, "old", "resumed")) < 0.9, "the rows that 0.6 had kept were of no use")
+expect(sum(shares(lab, "file", "resumed")) < 0.9, "the rows that 0.6 had kept were of no use")
 for commands, name in (lab, "old"), (old, "old"), (old, "meanwhile"), (lab, "new"):
     by_multicast, by_unicast = shares(commands, name, "copy")
     expect(by_multicast > 0.25 and by_multicast + by_unicast < 1.5, f"{name}: {by_multicast=}, {by_unicast=}")
@@ -85,6 +89,6 @@ expect(shares(old, "new", "copy")[0] == 0, "a console of 0.6 got the new layout 
 
 lab.admin("withdraw old")
 lab.admin("withdraw meanwhile")
-expect(until(lambda: precoded() == ["precoded-1-runs-120"], 30), f"after the withdrawals, the edge has {precoded()}")
+expect(until(lambda: precoded() == [["precoded-1-runs"]], 30), f"after the withdrawals, the edge has {precoded()}")
 expect(shares(lab, "new", "copy")[0] > 0.25, "the new title lost its channel with the old one's rows")
 fine("both layouts of one object were served, each only to consoles that know it")

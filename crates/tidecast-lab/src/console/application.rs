@@ -163,7 +163,7 @@ impl Sink for CheckingSink<'_> {
         }
         let mut held = BlockSet::empty(layout.blocks());
         let at_start = layout.length().saturating_sub(self.lacks) >> layout.block_log2();
-        let coding = Coding::new(&layout.in_long_runs());
+        let coding = Coding::new(&layout.in_runs_of_a_file());
         for generation in 0..coding.generations() {
             let share = at_start as usize / coding.generations() as usize;
             coding.blocks(generation).take(share).for_each(|block| _ = held.insert(block));

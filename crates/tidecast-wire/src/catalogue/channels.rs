@@ -5,11 +5,11 @@ use std::ops::RangeInclusive;
 use super::{Plan, ShortDwell};
 use crate::code::{Coding, Generation};
 use crate::ids::LayerIndex;
-use crate::layout::Layout;
+use crate::layout::{Layout, SHORT_TITLE_BYTES};
 use crate::sweep::generation_bits;
 
-/// A smaller title, or one whose fastest line is slower, has one channel. Most disks decode it in a small share of its download.
-const SEVERAL_FROM: (u64, u64) = (1_000_000_000, 150_000_000);
+/// A title whose fastest line is no faster has one channel, as a short title has.
+const SLOW_LINE_BPS: u64 = 150_000_000;
 /// The percentage of the generations at which each part ends. A disk has nothing to decode during
 /// the first part, and the line is idle while the last is decoded, so those are small.
 const PART_ENDS: [Generation; 5] = [20, 48, 72, 90, 100];
@@ -39,7 +39,7 @@ impl Plan {
         most_groups: Option<u32>,
     ) -> Self {
         let mut plan = Self::of_one_channel(layout, lines_bps.clone(), most_groups);
-        if layout.length() <= SEVERAL_FROM.0 || *lines_bps.end() <= SEVERAL_FROM.1 {
+        if layout.length() <= SHORT_TITLE_BYTES || *lines_bps.end() <= SLOW_LINE_BPS {
             return plan;
         }
         if layout.has_long_runs() && plan.channels[0].end >= SHORT_DWELL_FROM {

@@ -67,14 +67,18 @@ impl Server {
     }
 
     /// The layout of a new title. An edge of 0.6 can't read one with long runs, so those wait for the fleet's format.
-    fn new_layout(&self, stored: Layout) -> Layout {
-        let has_runs = self.fleet.committed().format >= Format::V0_7;
-        if has_runs { stored.in_long_runs() } else { stored }.with_mtu(self.mtu)
+    fn new_layout(&self, name: &Name, stored: Layout) -> Layout {
+        let layout = match name.is_part() {
+            _ if self.fleet.committed().format < Format::V0_7 => stored,
+            true => stored.in_long_runs(),
+            false => stored.in_runs_of_a_file(),
+        };
+        layout.with_mtu(self.mtu)
     }
 
     pub(super) async fn hold(&self, name: &Name, copy: CopyId, send: &mut SendStream) {
         let repeated = self.title(name).map(|it| it.layout).filter(|it| it.stored() == copy.layout);
-        let layout = repeated.unwrap_or_else(|| self.new_layout(copy.layout));
+        let layout = repeated.unwrap_or_else(|| self.new_layout(name, copy.layout));
         let hold = match self.store.hold_precoded(CopyId { layout, ..copy }).await {
             Ok(hold) => hold,
             Err(error) => return reply::<Done>(send, Err(refused(error))).await,
@@ -161,7 +165,7 @@ impl Server {
             Some(title) if title.layout.stored() == layout => {
                 Title { release_at: options.release_at, ..Title::clone(&title) }
             }
-            _ => self.new_title(layout, options).await?,
+            _ => self.new_title(&name, layout, options).await?,
         };
         let outcome = self
             .edit_with(stamp, Edit::Publish(name.clone(), Title { studio, ..title }), intent)
@@ -211,7 +215,12 @@ impl Server {
         Ok(TitleStatus::new(name, &title))
     }
 
-    async fn new_title(&self, layout: Layout, options: PublishOptions) -> Answer<Title> {
+    async fn new_title(
+        &self,
+        name: &Name,
+        layout: Layout,
+        options: PublishOptions,
+    ) -> Answer<Title> {
         let provider = self.provider_for(layout.length(), options.channels)?;
         let block_log2 = plan::block_log2(layout.length(), &provider);
         if block_log2 != layout.block_log2() {
@@ -221,7 +230,7 @@ impl Server {
                 layout.block_log2()
             )));
         }
-        let layout = self.new_layout(layout);
+        let layout = self.new_layout(name, layout);
         let plan = plan::derive(&layout, &provider, options.channels);
         let catalogue = self.catalogue(true);
         let others = catalogue.titles.values().map(|title| &**title);
