@@ -87,8 +87,13 @@ impl Schedule {
         Place {
             generation,
             row: round.saturating_mul(LANES).saturating_add(first_row),
-            column: (number % self.columns) as u8,
+            column: self.column(number),
         }
+    }
+
+    /// Which of its row's symbols packet `number` carries.
+    pub fn column(&self, number: u64) -> u8 {
+        (number % self.columns) as u8
     }
 
     /// The epoch that a packet is in.

@@ -148,10 +148,10 @@ impl Channel {
             let is_held = layer.left.is_none();
             listener(Heard::Arrival(if is_held { self.queues.note(index, own) } else { own }));
         }
-        let (interval, place) = (layer.schedule.interval(number), layer.schedule.place(number));
+        let (interval, column) = (layer.schedule.interval(number), layer.schedule.column(number));
         let packet = Packet { arrived, layer: index, number, interval, due, tag: tagged.tag };
         self.authenticator.hold(packet, tagged.symbol);
-        if let Some(key) = tesla::disclosed(&self.layout, place.column, tagged.symbol) {
+        if let Some(key) = tesla::disclosed(&self.layout, column, tagged.symbol) {
             self.authenticate(&packet, key, listener);
         }
         Some(())
@@ -195,7 +195,7 @@ impl Channel {
                         let arrival = arrival(keys, layer, arrived, number, advance);
                         arrival.into_iter().for_each(|it| listener(Heard::Arrival(it)));
                     }
-                    let place = layer.schedule.place(number);
+                    let place = layer.row.place_of(&layer.schedule, number);
                     layer.row.add(layout, place, symbol, &mut |row| listener(Heard::Row(row)));
                 }
                 _ => {}

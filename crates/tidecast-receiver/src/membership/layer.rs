@@ -37,9 +37,21 @@ pub(super) struct Layer {
 
 /// Gathers a layer's true symbols into rows.
 #[derive(Default)]
-pub(super) struct RowBuffer(ReceivedRow);
+pub(super) struct RowBuffer {
+    row: ReceivedRow,
+    /// The last row that was looked up: its first packet, and what that carries.
+    latest: Option<(u64, Place)>,
+}
 
 impl RowBuffer {
+    /// What a packet carries. The schedule is asked only once for each row.
+    pub fn place_of(&mut self, schedule: &Schedule, number: u64) -> Place {
+        let column = schedule.column(number);
+        let first = number - u64::from(column);
+        self.latest.take_if(|(known, _)| *known != first);
+        Place { column, ..self.latest.get_or_insert_with(|| (first, schedule.place(first))).1 }
+    }
+
     /// Adds a symbol, and hands `each` any row that can get no more.
     pub fn add(
         &mut self,
@@ -48,13 +60,13 @@ impl RowBuffer {
         symbol: &[u8],
         each: &mut impl FnMut(&mut ReceivedRow),
     ) {
-        let row = &self.0;
+        let row = &self.row;
         let follows = (row.generation, row.id) == (place.generation, place.row)
             && row.columns >> place.column == 0;
         if !follows {
             self.flush(each);
         }
-        let row = &mut self.0;
+        let row = &mut self.row;
         (row.generation, row.id, row.symbol_size) =
             (place.generation, place.row, symbol.len() as u16);
         row.columns |= 1 << place.column;
@@ -68,10 +80,10 @@ impl RowBuffer {
 
     /// Hands over what it has. `each` may exchange the row's buffer for another.
     pub fn flush(&mut self, each: &mut impl FnMut(&mut ReceivedRow)) {
-        if self.0.columns != 0 {
-            each(&mut self.0);
-            self.0.columns = 0;
-            self.0.bytes.clear();
+        if self.row.columns != 0 {
+            each(&mut self.row);
+            self.row.columns = 0;
+            self.row.bytes.clear();
         }
     }
 }

@@ -12,6 +12,9 @@ use super::{Generation, ROW_BYTES, ReceivedRow, RowId};
 use crate::pool::{Chunk, Pool};
 use crate::processor::{prefetch, streaming, vectorised};
 
+/// How far ahead of a gather its target is loaded.
+const ROWS_AHEAD: usize = 2;
+
 pub(super) struct Columns {
     symbol_size: usize,
     columns: Vec<Column>,
@@ -168,7 +171,8 @@ impl SourceRows {
     pub fn gather(&self, first: usize, bytes: &mut [u8]) {
         let band = self.bands[first / TILE_CELLS].read().unwrap_or_else(PoisonError::into_inner);
         assert!(!band.is_empty(), "the rows have been freed");
-        let places = first % TILE_CELLS..first % TILE_CELLS + bytes.len().div_ceil(ROW_BYTES);
+        let length = bytes.len();
+        let places = first % TILE_CELLS..first % TILE_CELLS + length.div_ceil(ROW_BYTES);
         let slices = Vec::from_iter(band.iter().map(|tile| &cells(tile)[places.clone()]));
         let mut columns = slices.chunks(self.symbol_size.div_ceil(CELL_BYTES)).peekable();
         for start in (0..ROW_BYTES).step_by(self.symbol_size) {
@@ -178,9 +182,16 @@ impl SourceRows {
             vectorised(
                 #[inline(always)]
                 || {
-                    for (place, row) in bytes.chunks_mut(ROW_BYTES).enumerate() {
-                        let end = row.len().min(start + self.symbol_size);
-                        let (whole, rest) = row[start.min(end)..end].as_chunks_mut();
+                    for place in 0..places.len() {
+                        let symbol = |place: usize| {
+                            let end = (start + self.symbol_size).min(ROW_BYTES);
+                            let [start, end] =
+                                [start, end].map(|at| length.min(place * ROW_BYTES + at));
+                            start..end
+                        };
+                        // The buffer has left the cache since its last use, and a store waits for its line.
+                        prefetch(&bytes[symbol(place + ROWS_AHEAD)]);
+                        let (whole, rest) = bytes[symbol(place)].as_chunks_mut();
                         for (bytes, slice) in whole.iter_mut().zip(slices) {
                             next.next().into_iter().for_each(prefetch);
                             *bytes = slice[place];

@@ -74,7 +74,7 @@ impl Sealer {
         let (symbol, rest) = rest.split_at_mut(size);
         header.copy_from_slice(&frame_header(&self.layout, protector.id(), number));
 
-        let from_column = &row[usize::from(schedule.place(number).column) * size..];
+        let from_column = &row[usize::from(schedule.column(number)) * size..];
         if let Some(bytes) = from_column.get(..size) {
             symbol.copy_from_slice(bytes);
         } else {
