@@ -18,7 +18,7 @@ SAMPLE = 60
 # The percentages of the generations at which five parts meet, and two.
 PART_BOUNDS = [(0, 20, 48, 72, 90, 100), (0, 85, 100)]
 FIRST_SWEEP = 6
-SWEEP_MBITS = [290, 240, 480, 290, 240, 480, 290, 480, 290, 240]
+SWEEP_MBITS = [290, 210, 480, 290, 210, 290, 480, 290, 210, 290]
 # Rates count an IPv4 header.
 IPV6_EXTRA = 20
 CRC_BITS, CRC_MASK = 32, 0xFFFF_FFFF

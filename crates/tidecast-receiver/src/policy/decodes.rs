@@ -62,7 +62,7 @@ mod tests {
     fn a_generation_that_has_left_memory_waits_for_the_end_of_the_sweep() {
         let mut decodes = Decodes::default();
         decodes.hold(7, MAX_ROWS, 90_000);
-        assert_eq!(decodes.next(Time::default(), 89_000), None);
+        assert_eq!(decodes.next(Time::default(), 88_000), None);
         decodes.hold(8, MAX_ROWS, 87_000);
         assert_eq!(decodes.next(Time::default(), 86_900), Some(8));
         assert_eq!([decodes.release(), decodes.release()], [Some(7), None]);

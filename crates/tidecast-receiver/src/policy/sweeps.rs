@@ -41,6 +41,14 @@ pub(crate) struct SweepProspect {
     pub may_bring: u32,
 }
 
+/// What sweeps of one pace would take. All paces that are above the line's rate promise about the same.
+struct Estimate {
+    seconds: f64,
+    /// The seconds that it may lose besides. Prepared rows are written and read again, which a changing line
+    /// makes uneven, and a decode that overruns its dwell costs a write and a read of the next generation.
+    at_risk: f64,
+}
+
 impl Outlook {
     /// The sweep to be on, or the channel on which to wait for one, unless sweeps gain nothing.
     pub(super) fn by_sweeps(&self, current: Option<ChannelIndex>) -> Option<ChannelIndex> {
@@ -101,6 +109,10 @@ impl Outlook {
 
     /// The seconds until the copy is written, by sweeps of this one's pace.
     pub(super) fn seconds_by(&self, sweep: &SweepProspect) -> f64 {
+        self.estimate(sweep).seconds
+    }
+
+    fn estimate(&self, sweep: &SweepProspect) -> Estimate {
         let (disk, bytes, needy) = (self.disk, self.generation_bytes, self.whole.need.needy as f64);
         let lacking = self.whole.need.bytes as f64 / needy;
         let swept = lacking.min(f64::from(sweep.level) * ROW_BYTES as f64);
@@ -111,13 +123,19 @@ impl Outlook {
         let spare_dwells = (f64::from(ROWS_IN_MEMORY) * ROW_BYTES as f64 / swept - 1.0).min(1.0);
         let late_share = ((decoding / sweep.dwell - 1.0) / spare_dwells).clamp(0.0, 0.5);
         let spilling = late_share * (disk.streaming(swept) + disk.reading(swept));
-        needy * (preparing + sweep.dwell.max(decoding + spilling))
+        let overrun = (decoding - sweep.dwell).max(0.0);
+        Estimate {
+            seconds: needy * (preparing + sweep.dwell.max(decoding + spilling)),
+            at_risk: needy * (preparing + 2.0 * overrun),
+        }
     }
 
-    /// The soonest first.
+    /// The soonest first, should what is at risk go wrong.
     fn worthwhile_sweeps(&self) -> Vec<&SweepProspect> {
-        let mut sweeps = Vec::from_iter(self.sweeps.iter().map(|it| (self.seconds_by(it), it)));
-        sweeps.retain(|(seconds, _)| GAIN * seconds < self.without_sweeps());
+        let estimates = self.sweeps.iter().map(|it| (self.estimate(it), it));
+        let gainful = estimates.filter(|(it, _)| GAIN * it.seconds < self.without_sweeps());
+        let mut sweeps =
+            Vec::from_iter(gainful.map(|(it, sweep)| (it.seconds + it.at_risk, sweep)));
         sweeps.sort_by(|a, b| a.0.total_cmp(&b.0));
         let lap = |sweep: &SweepProspect| sweep.dwell * self.needs.len() as f64;
         let is_near = |seconds: f64| seconds <= sweeps[0].0 + TOLERANCE * lap(sweeps[0].1);
@@ -204,6 +222,18 @@ mod tests {
         assert_eq!([hard_disk.choose(None), emmc.choose(None)], [Some(3), Some(5)]);
         hard_disk.decode_seconds = 1.8;
         assert_eq!(hard_disk.choose(Some(3)), Some(5));
+    }
+
+    #[test]
+    fn a_disk_takes_no_pace_that_is_faster_than_it_needs_for_its_line() {
+        let chosen = |rate| {
+            let mut hard_disk = outlook(120_000_000, rate, |_| ROWS);
+            let [brings, level, may_bring] = [rate as u32; 3];
+            hard_disk.sweeps[0] =
+                SweepProspect { dwell: 1.0, brings, level, may_bring, ..hard_disk.sweeps[0] };
+            Vec::from_iter(hard_disk.worthwhile_sweeps().iter().map(|it| it.index))
+        };
+        assert_eq!([chosen(2000.0), chosen(3000.0)], [[4], [3]]);
     }
 
     #[test]

@@ -20,10 +20,10 @@ const FAST: u64 = 480_000_000;
 /// The usual eMMC can just write this much, and a line of 300 Mbit/s can just carry it.
 const USUAL: u64 = 290_000_000;
 /// Slow eMMC can just write this much.
-const SLOW: u64 = 240_000_000;
+const SLOW: u64 = 210_000_000;
 /// The pace of each sweep, which is the rate of layers that bring a whole generation in its dwell. A generation
 /// that a console has missed comes again after a lap, divided by the number of sweeps of that pace.
-pub const SWEEP_BPS: [u64; 10] = [USUAL, SLOW, FAST, USUAL, SLOW, FAST, USUAL, FAST, USUAL, SLOW];
+pub const SWEEP_BPS: [u64; 10] = [USUAL, SLOW, FAST, USUAL, SLOW, USUAL, FAST, USUAL, SLOW, USUAL];
 /// With fewer generations, a console's memory already gathers as much of each as a short dwell would bring.
 const SHORT_DWELL_FROM: Generation = 150;
 /// A line of 300 Mbit/s brings 700 kB in this time, which a hard disk takes about as long to write as to seek.
