@@ -62,6 +62,7 @@ it is. Commit 400fe04 is version 0.1.0. The carousel is whole for the last time 
 | [File sink](file-sink.md) | How does a download resume safely? |
 | [Scratch space](scratch-space.md) | Where do coded rows wait, and what does their decode cost? |
 | [Slow sinks](slow-sinks.md) | How long should a slow disk hold a download back? |
+| [Generations as long runs](long-runs.md) | Which bytes does a generation have, and how do two layouts of one object stay apart? |
 | [Decode speed](decode-speed.md) | How short can the wait after the last packet be, and is the file read back? |
 | [Read-back](read-back.md) | When are rows written, and how can the read-back overlap the download safely? |
 | [Receive buffer](receive-buffer.md) | How does an ordinary user get full speed from a small socket buffer? |

@@ -1,10 +1,10 @@
-"""One folder is a build of 0.6 (TIDECAST_0_6), in runs of one span, and after the upgrade a second build in long runs.
+"""A fleet of 0.6 (TIDECAST_0_6) is upgraded. One folder is published during that, and again after it in long runs.
 
 Expected:
 
-- An upgraded edge keeps to the old layout until the whole fleet has the new format.
-- Consoles of both versions get the old title by multicast, and a download that 0.6 began goes on from its rows.
-- A new console gets the new title by multicast. A console of 0.6 is offered no channel of it, and finishes by unicast.
+- An upgraded edge keeps to runs of one span until the whole fleet has the new format.
+- Consoles of both versions get such titles by multicast, and a download that 0.6 began goes on from its rows.
+- A new console gets the last build by multicast. A console of 0.6 is offered no channel of it, and finishes by unicast.
 - The edge keeps precoded rows for each layout, and frees those of a title that is withdrawn.
 """
 
@@ -36,18 +36,21 @@ def begin(commands, name, copy):
 def shares(commands, name, copy):
     """The shares of the title that came by multicast and by unicast."""
     result = lab.finish(begin(commands, name, copy), quiet=True)
-    found = Path(copy) if name == "file" else Path(copy, "main.pak")
-    expect(result.code == 0 and found.read_bytes() == Path("file.bin").read_bytes(), last_line(result))
+    got = Path(copy) if name == "file" else Path(copy, "main.pak")
+    expect(result.code == 0 and got.read_bytes() == Path("file.bin").read_bytes(), last_line(result))
     sh("rm", "-r", copy)
     found = re.search(r"([\d.]+) (\w+) came by multicast and ([\d.]+) (\w+) by unicast", result.text)
     units = {"B": 1, "kB": 1000, "MB": 1_000_000}
     return [float(found[at]) * units[found[at + 1]] / SIZE for at in (1, 3)]
 
 
+def in_long_runs():
+    return list(Path("host-0/data").rglob("precoded-1-runs-*"))
+
+
 def precoded():
-    """The names of the precoded files of each copy of the folder."""
-    copies = (it.parent for it in Path("host-0/data").rglob("data") if it.stat().st_size > SIZE)
-    return [sorted(re.sub(r"runs-\d+", "runs", path.name) for path in it.glob("precoded-*")) for it in copies]
+    """How many sets of rows the edge has of the part."""
+    return len(list(part.parent.glob("precoded-*")))
 
 
 def upgrade(n):
@@ -65,7 +68,6 @@ lab.found(3)
 host("home", 200)
 lab.title("file", SIZE)
 sh("install", "-D", "-m644", "file.bin", "game/main.pak")
-publish("old")
 begun, rows = begin(old, "file", "resumed"), Path("resumed.partial-rows")
 need(until(lambda: rows.exists() and rows.stat().st_blocks * 512 > SIZE / 3, 60, 0.02), "0.6 kept no rows")
 begun.send_signal(signal.SIGINT)
@@ -75,20 +77,21 @@ lab.program = PROGRAM
 upgrade(0)
 upgrade(1)
 publish("meanwhile")
-expect(precoded() == [["precoded-1"]], f"before the format rose, the edge has {precoded()}")
+expect(not in_long_runs(), "a title has long runs before the format has risen")
 upgrade(2)
 need(until(lambda: lab.status()["format"] == 2, 20), "the format has not risen")
 publish("new")
-expect(until(lambda: precoded() == [["precoded-1", "precoded-1-runs"]], 20), f"the edge has {precoded()}")
+expect(until(in_long_runs, 20), "the new build has no long runs")
+[part] = in_long_runs()
+expect(until(lambda: precoded() == 2, 20), "the two builds don't each have rows of one copy")
 
 expect(sum(shares(lab, "file", "resumed")) < 0.9, "the rows that 0.6 had kept were of no use")
-for commands, name in (lab, "old"), (old, "old"), (old, "meanwhile"), (lab, "new"):
+for commands, name in (old, "file"), (old, "meanwhile"), (lab, "meanwhile"), (lab, "new"):
     by_multicast, by_unicast = shares(commands, name, "copy")
     expect(by_multicast > 0.25 and by_multicast + by_unicast < 1.5, f"{name}: {by_multicast=}, {by_unicast=}")
-expect(shares(old, "new", "copy")[0] == 0, "a console of 0.6 got the new layout on a channel")
+expect(shares(old, "new", "copy")[0] == 0, "a console of 0.6 got long runs on a channel")
 
-lab.admin("withdraw old")
 lab.admin("withdraw meanwhile")
-expect(until(lambda: precoded() == [["precoded-1-runs"]], 30), f"after the withdrawals, the edge has {precoded()}")
-expect(shares(lab, "new", "copy")[0] > 0.25, "the new title lost its channel with the old one's rows")
+expect(until(lambda: precoded() == 1, 30) and part.exists(), "the withdrawn build's rows were not the ones to go")
+expect(shares(lab, "new", "copy")[0] > 0.25, "the new build lost its channel with the other's rows")
 fine("both layouts of one object were served, each only to consoles that know it")
