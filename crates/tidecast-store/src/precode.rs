@@ -263,6 +263,7 @@ mod tests {
         // Even a sealed file under the other's name gives no row.
         let other = precoded_path(stored.root.path(), &layouts[1]);
         fs::copy(&stored.path, &other).unwrap();
+        File::options().write(true).open(&other).unwrap().set_len(60_000_000).unwrap();
         let misled = stored.open();
         assert!(misled.is_precoded(&layouts[1]));
         assert!(misled.read_row(&layouts[1], 1, FIRST_CODED_ROW, Wait::ForDisk).is_err());
