@@ -57,7 +57,13 @@ impl Outlook {
             (0..=sweep.under_way).any(|back| (1..=most).contains(&self.needed_before(sweep, back)))
         };
         let sweeps = self.worthwhile_sweeps();
-        let is_outdone = !sweeps.is_empty() && sweeps.iter().all(|it| Some(it.index) != current);
+        let completes_all = |it: &SweepProspect| self.whole.need.most_rows <= it.brings;
+        // To leave a ride and prepare for a faster one would write the generation that is arriving.
+        let is_instead = |it: &&SweepProspect| {
+            completes_all(it) || aboard.is_none_or(|own| it.dwell > own.dwell)
+        };
+        let is_outdone =
+            sweeps.iter().any(is_instead) && sweeps.iter().all(|it| Some(it.index) != current);
         if !is_outdone && aboard.is_some_and(|sweep| is_needed(sweep, sweep.may_bring)) {
             return current;
         }
@@ -97,7 +103,6 @@ impl Outlook {
         };
         let begins_run = |it: &SweepProspect| completes(it, 0) && !completes(it, 1);
         // Its first ride waits until it could be the only one.
-        let completes_all = |it: &SweepProspect| self.whole.need.most_rows <= it.brings;
         let has_ridden = self.whole.need.needy < self.needs.len();
         to_top_up()
             .or_else(|| board(&|it| if has_ridden { begins_run(it) } else { completes_all(it) }))
