@@ -8,7 +8,6 @@ mod backlog;
 pub mod checkpoint;
 mod control;
 mod data_file;
-mod decoded;
 mod diagnosis;
 mod disk_speed;
 mod download;
@@ -47,7 +46,6 @@ use std::io;
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
 pub use control::Control;
-pub use decoded::DecodedGeneration;
 pub use download::{Download, Error, Options, Summary};
 #[doc(hidden)]
 pub use file_sink::waiting::WaitingBlocks;

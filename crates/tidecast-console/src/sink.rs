@@ -6,10 +6,7 @@ use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::Arc;
 
-use crate::{
-    BlockSet, Coding, Control, DecodedGeneration, Layout, ObjectId, ProvenBlock, ProvenSpan,
-    Scratch,
-};
+use crate::{BlockSet, Coding, Control, Layout, ObjectId, ProvenBlock, ProvenSpan, Scratch};
 
 /// Takes an object's blocks, in any order, each only after it is proven.
 pub trait Sink {
@@ -99,12 +96,6 @@ pub trait SpanWriter: Send + Sync {
     /// On how many threads at most it wants spans at once.
     fn most_threads(&self) -> usize {
         usize::MAX
-    }
-
-    /// Stores a whole generation, for a writer that takes its spans in an order of its own. Returns
-    /// the spans that it has stored. Any that are left out count as spoiled, and are fetched again.
-    fn write_generation(&self, decoded: &DecodedGeneration<'_>) -> io::Result<Vec<u32>> {
-        decoded.for_each_span(&|span| self.write_span(span))
     }
 }
 

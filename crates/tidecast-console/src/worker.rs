@@ -3,7 +3,7 @@
 
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::mpsc::{self, Receiver, Sender, SyncSender, TryRecvError};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, OnceLock};
 use std::thread;
 use std::{io, panic};
 
@@ -12,12 +12,8 @@ use tidecast_wire::code::{Coding, Decoded, Decoder, HashList, ProvenSpan};
 use tidecast_wire::ids::BlockIndex;
 use tidecast_wire::pages::Pages;
 
-use crate::decoded::{ProveSpan, Work, store_spans};
 use crate::room::is_out_of_room;
-use crate::{
-    BlockReader, DecodedGeneration, Generation, Layout, Need, ProvenBlock, Scratch, SpanWriter,
-    lock,
-};
+use crate::{BlockReader, Generation, Layout, Need, ProvenBlock, Scratch, SpanWriter, lock};
 
 /// Bytes that may wait for the sink, on one thread and on several. They are written while the next
 /// generation is read.
@@ -27,6 +23,9 @@ const WAITING: (u64, u64) = (1 << 20, 8 << 20);
 const BUFFER: usize = 1 << 20;
 
 pub type Wake = Arc<dyn Fn() + Send + Sync>;
+
+/// What one thread does with its buffer.
+type Work<'a> = dyn Fn(&mut [u8]) + Sync + 'a;
 
 /// The buffers of blocks that have been written. Fresh memory would cost a fault for every page.
 type Spare = Arc<Mutex<Vec<Vec<u8>>>>;
@@ -183,9 +182,11 @@ impl Shift {
                     decoder.clear();
                     outcome.map(decoded)
                 }
-                Task::Search { spans, old_versions } => {
-                    self.search(&spans, &old_versions).map(|()| Yield::Searched)
-                }
+                Task::Search { spans, old_versions } => self
+                    .store_spans(&spans, false, |span, buffer| {
+                        self.find(&old_versions, span, buffer)
+                    })
+                    .map(|_| Yield::Searched),
             };
             self.deliver(last.unwrap_or_else(Yield::Failed));
         }
@@ -263,20 +264,12 @@ impl Shift {
                 has_dropped_rows = true;
             }
         }
-        let decoded = DecodedGeneration {
-            generation,
-            solved,
-            spans: &spans,
-            threads: &|work| self.spread_over(self.writing_threads(), work),
-            is_stopped: &|| !has_dropped_rows && self.is_stopped(),
-        };
-        let stored = match &self.inputs.writer {
-            Some(writer) => writer.write_generation(&decoded)?,
-            None => decoded.for_each_span(&|span| self.store(span))?,
-        };
-        let is_whole = spans.iter().all(|span| stored.contains(span));
-        self.note_written(stored);
-        Ok(if is_whole { Decoded::Proven } else { Decoded::Spoiled })
+        let stored = self.store_spans(&spans, has_dropped_rows, |span, buffer| {
+            let proven = solved.prove(span, buffer);
+            solved.release(span);
+            proven
+        })?;
+        Ok(if stored == spans.len() { Decoded::Proven } else { Decoded::Spoiled })
     }
 
     /// Reads a span into `buffer`, from the first old version in which it is right.
@@ -299,19 +292,34 @@ impl Shift {
         is_read.then(|| hashes.prove_span(span, bytes))?
     }
 
-    /// Gives the sink each of `spans` that an old version has.
-    fn search(&self, spans: &[u32], old_versions: &[Arc<dyn BlockReader>]) -> io::Result<()> {
-        let find: &ProveSpan<'_> = &|span, buffer| self.find(old_versions, span, buffer);
-        let (threads, is_stopped) = (|work: &Work<'_>| self.spread(work), || self.is_stopped());
-        let found = store_spans(spans, &threads, &is_stopped, find, &|span| self.store(span))?;
-        self.note_written(found);
-        Ok(())
-    }
-
-    fn note_written(&self, spans: Vec<u32>) {
+    /// Gives the sink each span that `prove` makes in a buffer, and returns how many those were.
+    /// If they `are_the_only_copy`, it does so even once it is stopped.
+    fn store_spans(
+        &self,
+        spans: &[u32],
+        are_the_only_copy: bool,
+        prove: impl Fn(u32, &mut [u8]) -> Option<ProvenSpan<'_>> + Sync,
+    ) -> io::Result<usize> {
+        let (spans, stored, failure) =
+            (Mutex::new(spans.iter()), Mutex::new(Vec::new()), OnceLock::new());
+        self.spread(&|buffer| {
+            while let Some(&span) = { lock(&spans).next() }
+                && (are_the_only_copy || !self.is_stopped())
+                && failure.get().is_none()
+            {
+                match prove(span, buffer).map(|proven| self.store(&proven)) {
+                    Some(Ok(())) => lock(&stored).push(span),
+                    Some(Err(error)) => _ = failure.set(error),
+                    None => {}
+                }
+            }
+        });
+        let stored = std::mem::take(&mut *lock(&stored));
+        let count = stored.len();
         if self.inputs.writer.is_some() {
-            self.deliver(Yield::Written(spans));
+            self.deliver(Yield::Written(stored));
         }
+        failure.into_inner().map_or(Ok(count), Err)
     }
 
     fn store(&self, span: &ProvenSpan<'_>) -> io::Result<()> {

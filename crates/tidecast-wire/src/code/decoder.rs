@@ -207,7 +207,7 @@ impl Solved<'_> {
         self.decoder.holds(block)
     }
 
-    /// Puts any span of the generation at the start of `buffer`, and proves it unless it is spoiled.
+    /// Puts one of [`Self::spans`] at the start of `buffer`, and proves it unless it is spoiled.
     pub fn prove<'a>(&self, span: u32, buffer: &'a mut [u8]) -> Option<ProvenSpan<'a>> {
         let Decoder { coding, hashes, .. } = self.decoder;
         let (bytes, first) = (&mut buffer[..self.span_len(span)], coding.blocks_in(span).start);
@@ -216,8 +216,8 @@ impl Solved<'_> {
         hashes.prove_span(span, bytes)
     }
 
-    /// Says that one of [`Self::spans`] is not needed again. Memory is freed as soon as none of
-    /// those spans needs it, so after the first release no other span may be proven either.
+    /// Says that one of [`Self::spans`] is not needed again. Memory goes back to the pool as soon
+    /// as no other of them needs it.
     pub fn release(&self, span: u32) {
         let coding = &self.decoder.coding;
         let band_of =
