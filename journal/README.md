@@ -63,6 +63,8 @@ it is. Commit 400fe04 is version 0.1.0. The carousel is whole for the last time 
 | [Scratch space](scratch-space.md) | Where do coded rows wait, and what does their decode cost? |
 | [Slow sinks](slow-sinks.md) | How long should a slow disk hold a download back? |
 | [Generations as long runs](long-runs.md) | Which bytes does a generation have, and how do two layouts of one object stay apart? |
+| [Slow disks with long runs](slow-disks-with-long-runs.md) | Which paces suit a disk that no longer seeks, and what does it get on channel 0 alone? |
+| [Shared memory](shared-memory.md) | Where do a download's memory and CPU time go? |
 | [Decode speed](decode-speed.md) | How short can the wait after the last packet be, and is the file read back? |
 | [Read-back](read-back.md) | When are rows written, and how can the read-back overlap the download safely? |
 | [Receive buffer](receive-buffer.md) | How does an ordinary user get full speed from a small socket buffer? |
