@@ -302,7 +302,7 @@ impl Shift {
     ) -> io::Result<usize> {
         let (spans, stored, failure) =
             (Mutex::new(spans.iter()), Mutex::new(Vec::new()), OnceLock::new());
-        self.spread(&|buffer| {
+        self.spread_over(self.writing_threads(), &|buffer| {
             while let Some(&span) = { lock(&spans).next() }
                 && (are_the_only_copy || !self.is_stopped())
                 && failure.get().is_none()
