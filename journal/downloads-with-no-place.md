@@ -31,3 +31,16 @@ A gateway tries a client's new token by the same errand, without adopting it for
 ## What it does not do
 
 A pass brings no blocks, so a home with neither multicast nor a relay still needs a place. So does a console that has not been admitted yet. A repeater's tunnel is opened only through a connection.
+
+## Measured
+
+These are the scenarios `scenarios/extra/recovery-*.toml` on real processes, with 200 consoles and 210 places. Each was run once, and all four shared four busy cores, so the fabric ran up to 2.9 s late. No promise broke.
+
+| Fault | Seconds until back at rate: median, p99, last | Target |
+|---|---|---|
+| A third of the edges die | 0.3, 0.5, 0.5 | Under 3 s lost, which held |
+| Every edge is paused for 4 s | 1.1, 6.2, 7.2 | A p99 of 5, **missed** |
+| Every edge is dead for 20 s | 6.6, 10.5, 12.9 | A p99 of 10, **missed** |
+| No edge has a majority for 35 s | 2.5, 8.0, 16.0 | A p99 of 10, which held |
+
+We have not learned whether the busy cores caused the misses.
