@@ -138,7 +138,12 @@ impl Token {
         }
     }
 
-    /// The same for one that it has refused. Returns whether that is one of the download's own.
+    /// The refusal that follows came by a pass which goes by this token, and not by the last hello's.
+    pub fn answer_for(&mut self, mark: u64) {
+        (self.in_use, self.pending) = (mark, None);
+    }
+
+    /// Takes in that an edge has refused a token that was shown by a pass. Returns whether that is one of the download's own.
     pub fn refused_by_pass(
         &mut self,
         now: Time,

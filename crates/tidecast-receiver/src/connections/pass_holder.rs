@@ -191,7 +191,7 @@ impl PassHolder {
             self.left.extend(before.filter(|host| *host != edge));
             (self.fruitless, self.pinged) = (self.fruitless + 1, None);
         }
-        let answer = Answer { asked: asked.sent, fleet_now, messages, is_join };
+        let answer = Answer { asked: asked.sent, token: asked.token, fleet_now, messages, is_join };
         self.answers.push((asked, answer));
         is_visit.then_some(edge)
     }

@@ -35,6 +35,8 @@ pub(crate) struct Lacks {
 /// An edge's answer to a pass.
 pub(crate) struct Answer {
     pub asked: Time,
+    /// The mark of the token that its pass went by.
+    pub token: u64,
     pub fleet_now: FleetTime,
     pub messages: Vec<u8>,
     pub is_join: bool,
@@ -147,6 +149,7 @@ impl DownloadState {
                     self.last_report = None
                 }
                 (Message::Own(Notice::Refused { reason, .. }), _) => {
+                    self.token.answer_for(answer.token);
                     self.refused(now, reason, Duration::ZERO)
                 }
                 (message, Some(transfer)) => {

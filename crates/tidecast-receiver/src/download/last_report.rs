@@ -22,25 +22,21 @@ const REPEAT_AFTER: Duration = Duration::from_millis(500);
 /// A report of completion that no edge has confirmed.
 pub(super) struct LastReport {
     measured: Measurements,
-    /// The connections on which it has gone.
+    /// The connections on which it has gone, and the requests by a pass.
     tries: u8,
     pub until: Time,
-    /// How many tries there had been before it first went by a pass, if it has.
-    before_pass: Option<u8>,
     /// Whether its edge has acknowledged it, so that no silence would be noticed.
     pub is_acknowledged: bool,
     repeat_at: Option<Time>,
 }
 
 impl LastReport {
-    /// Puts it in a request by a pass, and returns how often it has gone before. All of those count as one try.
+    /// Puts it in a request by a pass, and returns how often it has gone before. An edge takes a second first try for another download.
     pub fn send_by_pass(&mut self, request: &mut Outbox) -> u8 {
         request.send(Request::Report(self.measured));
-        *self.before_pass.get_or_insert_with(|| {
-            let before = self.tries;
-            self.tries = before.saturating_add(1);
-            before
-        })
+        let before = self.tries;
+        self.tries = before.saturating_add(1);
+        before
     }
 }
 
@@ -102,14 +98,8 @@ impl DownloadState {
     pub(super) fn await_count(&mut self, now: Time, measured: Measurements) {
         let tries = self.outbox.connected.into();
         let until = now + LAST_REPORT_PATIENCE;
-        self.last_report = Some(LastReport {
-            measured,
-            tries,
-            until,
-            before_pass: None,
-            is_acknowledged: false,
-            repeat_at: None,
-        });
+        self.last_report =
+            Some(LastReport { measured, tries, until, is_acknowledged: false, repeat_at: None });
     }
 
     pub(super) fn hear_when_finished(&mut self, message: ToConsole<'_>) {
@@ -137,5 +127,17 @@ impl DownloadState {
             Notice::Counted | Notice::Wait(_) => self.last_report = None,
             _ => {}
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_one_request_by_a_pass_is_a_first_try() {
+        let (measured, tries, until, is_acknowledged, repeat_at) = Default::default();
+        let mut report = LastReport { measured, tries, until, is_acknowledged, repeat_at };
+        assert_eq!([(); 3].map(|()| report.send_by_pass(&mut Outbox::default())), [0, 1, 2]);
     }
 }
