@@ -407,7 +407,7 @@ typedef struct tidecast_plan {
     uint64_t download_bytes;
     // The bytes of the new build that the folder lacks in their places.
     uint64_t changed_bytes;
-    // About how much free room it needs, on a disk whose files can have holes.
+    // About how much free room it needs. Where that depends on the disk or on a changed file, this is the most.
     uint64_t room_bytes;
     // The hash of the build that the name stands for, which the option `expected_hash` pins.
     uint8_t hash[32];

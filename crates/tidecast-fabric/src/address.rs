@@ -8,8 +8,8 @@ const FIRST_EDGE: u32 = Ipv4Addr::new(198, 18, 0, 1).to_bits();
 const EDGE_PORT: u16 = 4433;
 pub(crate) const MAX_EDGES: usize = 2048;
 
-/// Rounded up link by link and given two addresses each, this many fill 10.0.0.0/8.
-pub(crate) const MAX_LINES: usize = 1 << 22;
+/// Rounded up link by link and given two addresses each, this many fill 10.0.0.0/7.
+pub(crate) const MAX_LINES: usize = 1 << 23;
 
 /// Where consoles reach the edge with this index. Its IP address is also the source of that edge's channels.
 pub fn edge_address(edge: usize) -> SocketAddr {

@@ -9,7 +9,7 @@ use std::ops::Range;
 
 use crate::Topology;
 
-/// Consoles are in 10.0.0.0/8. Each has two addresses, and a move takes it to the other.
+/// Consoles are in 10.0.0.0/7. Each has two addresses, and a move takes it to the other.
 const NETWORK: u32 = Ipv4Addr::new(10, 0, 0, 0).to_bits();
 const ADDRESSES_PER_SLOT: u32 = 2;
 const FIRST_PORT: u16 = 1024;

@@ -21,7 +21,7 @@ use super::{resolve_event, resolve_sites};
 
 const MAX_EDGES: u16 = 250;
 const MAX_RELAYS: usize = 1000;
-const MAX_CONSOLES: u64 = 10_000_000;
+const MAX_CONSOLES: u64 = 8_000_000;
 const MAX_LINK_COPIES: u32 = 10_000;
 const MAX_TIME_LIMIT: Duration = Duration::from_secs(24 * 3600);
 /// Leaves room in a console's name for its number.
