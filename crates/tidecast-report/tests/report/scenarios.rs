@@ -149,7 +149,7 @@ fn a_wrong_table_is_refused_with_its_cause() {
         ("consoles = 100", "consoles = 100\nmtu = 20", "`mtu` is 68 at least"),
         ("consoles = 100", "consoles = 100\nigmp_loss = 2", "`igmp_loss` runs from 0 to 1"),
         ("consoles = 100", "consoles = 100\nrival = 'vegas'", "unknown variant `vegas`"),
-        ("consoles = 100", "consoles = 4000000000", "the limit is 10000000"),
+        ("consoles = 100", "consoles = 4000000000", "the limit is 8000000"),
     ] {
         assert_refused(&BASE.replace(right, wrong), cause);
     }
