@@ -218,6 +218,10 @@ impl Host for Tokens {
         self.wall_clock
     }
 
+    fn has_expired(&self) -> bool {
+        self.fleet.credentials().certificate().expires < self.wall_clock + self.doubt
+    }
+
     fn clock_doubt(&self) -> u64 {
         self.doubt
     }

@@ -28,6 +28,10 @@ pub trait Host {
     fn is_current(&self) -> bool {
         true
     }
+    /// Whether the edge's own certificate has expired.
+    fn has_expired(&self) -> bool {
+        false
+    }
     /// Is shown each step of every session, in order, and can change none of them.
     fn observe(&mut self, _session_id: SessionId, _activity: Activity<'_>) {}
     /// Is shown the encoded messages with which a key pass is answered.

@@ -335,7 +335,8 @@ impl<S: Service> Server<S> {
         let hosted = Hosted { table, host, control_bytes };
         let said = sessions.availability(moment, (from.ip(), probe), &hosted);
         if said.outage().is_some() {
-            return said;
+            // Expired edges lose their majority too, and only a handshake shows a console why.
+            return if hosted.host.has_expired() { Availability::Open } else { said };
         }
         let mut waiting_list = self.shared.waiting_list();
         let is_outranked = waiting_list.ahead_of(moment.now, probe) >= sessions.free_places();
