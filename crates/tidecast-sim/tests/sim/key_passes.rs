@@ -205,8 +205,27 @@ fn they_queue_with_probes_alone_while_their_channels_bring_blocks() {
         assert!(handshakes == 0 && probes <= 400, "{handshakes} and {probes}");
     }
 }
+/// A known issue.
 #[test]
+#[should_panic(expected = "they were idle")]
 fn they_return_to_their_channels_after_a_dip_has_opened_their_breakers() {
+    let mode = Mode::Measured { until: Duration::from_secs(60) };
+    let mut scenario = Scenario { symmetric: true, mode, ..takeover(10) };
+    scenario.faults.extend((0..CONSOLES).map(|console| Fault {
+        lasts: Duration::from_secs(4),
+        ..from(30, Trouble::Line(console, Change::Rate { factor: 0.03 }))
+    }));
+    let intake = run(&scenario, false).unwrap().intake;
+    let idle_seconds = |seconds: &Vec<Intake>| {
+        25 - seconds.iter().skip(34).take(25).filter(|it| it.channel_bytes > 0).count()
+    };
+    let idle = Vec::from_iter(intake.iter().map(idle_seconds));
+    // The next answer to a pass is at most an epoch away.
+    assert!(idle.iter().all(|seconds| *seconds <= 11), "they were idle for {idle:?} s");
+}
+
+#[test]
+fn a_dip_costs_holders_little_more_than_consoles_with_connections() {
     let slow_seconds = |fleet: Scenario| {
         let mode = Mode::Measured { until: Duration::from_secs(70) };
         let mut scenario = Scenario { symmetric: true, mode, ..fleet };

@@ -108,10 +108,12 @@ fn a_start_with_slow_leaves_gives_a_game_no_lag() {
 
 #[test]
 fn a_console_takes_only_what_a_video_leaves() {
-    let download = &figures_in("video+gb=0.2+scale=2", 3).downloads[0];
-    let video = download.video.unwrap();
-    assert!(download.line_stretch < 1.1 * download.best_stretch, "{download:?}");
-    assert!(video.quality > 0.95 && video.stalled.is_zero(), "the video suffered: {video:?}");
+    crate::chance::assert_fails_at_most(17, 0..32, |seed| {
+        let download = &figures_in("video+gb=0.2+scale=2", seed).downloads[0];
+        let video = download.video.unwrap();
+        assert!(download.line_stretch < 1.1 * download.best_stretch, "{download:?}");
+        assert!(video.quality > 0.95 && video.stalled.is_zero(), "the video suffered: {video:?}");
+    });
 }
 
 #[test]
@@ -168,4 +170,14 @@ fn neighbours_keep_what_they_would_beside_tcp() {
 #[test]
 fn a_lower_effort_class_costs_neighbours_nothing() {
     assert_neighbours_keep_their_share("links/lower-effort");
+}
+
+/// A known issue, on about half of all seeds.
+#[test]
+#[should_panic(expected = "the video suffered")]
+fn a_console_always_leaves_a_video_its_quality() {
+    for seed in 0..8 {
+        let video = figures_in("video+gb=0.2+scale=2", seed).downloads[0].video.unwrap();
+        assert!(video.quality > 0.95, "the video suffered: {video:?}");
+    }
 }

@@ -11,9 +11,7 @@ fn a_crowd_is_kept_told_on_a_collapsed_link_where_it_once_was_not() {
 
 #[test]
 fn a_console_gets_its_line_back_where_it_once_did_not() {
-    for seed in [2657, 2128, 20144, 21170] {
-        assert_eq!(Trial::Recovery.run(seed, false).err(), None, "{seed}");
-    }
+    crate::chance::assert_consoles_recover(&[2657, 2128, 20144, 21170]);
 }
 
 #[test]

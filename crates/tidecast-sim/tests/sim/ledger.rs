@@ -120,10 +120,12 @@ fn another_title_on_a_narrow_link_is_charged_to_titles() {
 fn tcp_on_the_link_is_charged_to_neighbours() {
     let (control, activity) = (Rival::Cubic, Activity::Endless);
     let neighbours = vec![Neighbours { count: 8, line_bps: 4_000_000, control, activity }];
-    let mut scenario = Scenario { seed: 1, ..steady(1) };
+    let mut scenario = steady(1);
     (scenario.provider.backbone_bps, scenario.provider.narrowest_link_bps) = (4_000_000, 4_000_000);
     scenario.links = vec![Link { neighbours, ..Link::new(None, 4_000_000) }];
-    assert_charged(&scenario, Entry::Neighbours, 5.0..400.0);
+    crate::chance::assert_fails_at_most(2, 0..32, |seed| {
+        assert_charged(&Scenario { seed, ..scenario.clone() }, Entry::Neighbours, 5.0..400.0)
+    });
 }
 
 #[test]

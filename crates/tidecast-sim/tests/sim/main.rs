@@ -2,6 +2,7 @@
 
 mod application;
 mod bursts;
+mod chance;
 mod coded_streams;
 mod drawn_homes;
 mod failover;

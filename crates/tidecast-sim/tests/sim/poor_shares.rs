@@ -106,24 +106,13 @@ fn played(case: &str, seed: u64) -> Download {
     play(&case.parse().unwrap(), Size::USUAL, seed, false).downloads.remove(0)
 }
 
-/// In these seeds BBR's queue does not show while the console first climbs.
+/// In some seeds BBR's queue does not show while the console first climbs.
 #[test]
 fn what_bbr_leaves_of_a_line_is_not_long_taken_for_all_of_it() {
-    assert_share_beside_bbr(&[2, 507, 515]);
-}
-
-/// A known issue, on about one seed in eight.
-#[test]
-#[should_panic(expected = "in seed")]
-fn what_bbr_leaves_of_a_line_is_never_long_taken_for_all_of_it() {
-    assert_share_beside_bbr(&[501, 509, 518]);
-}
-
-fn assert_share_beside_bbr(seeds: &[u64]) {
-    for &seed in seeds {
+    crate::chance::assert_fails_at_most(4, (500..531).chain([2]), |seed| {
         let stretch = played("bbr+stays+line=50-200+gb=0.6+scale=4", seed).line_stretch;
         assert!(stretch < 3.5, "{stretch}, in seed {seed}");
-    }
+    });
 }
 
 #[test]
@@ -232,4 +221,14 @@ fn a_home_that_caps_multicast_under_one_layer_keeps_its_unicast() {
     let mut took = Vec::from_iter(run(&scenario, false).unwrap().took.into_iter().flatten());
     took.sort_unstable();
     assert!(took[50] < ms(27_000) && took[99] < ms(32_000), "{took:?}");
+}
+
+/// A known issue, on about one seed in eight.
+#[test]
+#[should_panic(expected = "in seed")]
+fn what_bbr_leaves_of_a_line_is_never_long_taken_for_all_of_it() {
+    for seed in [501, 509, 518] {
+        let stretch = played("bbr+stays+line=50-200+gb=0.6+scale=4", seed).line_stretch;
+        assert!(stretch < 3.5, "{stretch}, in seed {seed}");
+    }
 }

@@ -1,6 +1,6 @@
 //! Runs the first few hundred seeds. Each failure is printed with the command that replays it.
 
-use tidecast_sim::{Breach, Trial, in_parallel, sweep};
+use tidecast_sim::{Breach, Trial, sweep};
 
 #[test]
 fn the_promises_hold_under_random_faults() {
@@ -64,15 +64,14 @@ fn consoles_keep_what_they_are_sent_on_a_small_share_of_a_link() {
 
 #[test]
 fn every_console_has_its_share_again_soon_after_any_trouble() {
-    let failures = [0..10, 11..41].map(|seeds| sweep(Trial::Recovery, seeds, 2, false).1).concat();
-    assert!(failures.is_empty(), "{}", failures.join("\n"));
+    crate::chance::assert_consoles_recover(&Vec::from_iter(0..41));
 }
 
-/// A known issue.
+/// A known issue, on about one seed in sixty.
 #[test]
 #[should_panic(expected = "NoRecovery")]
 fn every_console_always_has_its_share_again_soon() {
-    for seed in [10, 2231] {
+    for seed in [10, 2231, 21170] {
         assert_eq!(Trial::Recovery.run(seed, false).err(), None, "{seed}");
     }
 }
@@ -130,12 +129,10 @@ fn seeds_that_once_broke_a_promise_keep_them_all() {
 #[test]
 fn consoles_recover_on_seeds_where_a_belief_once_outlasted_its_cause() {
     let seeds = [
-        1026, 1099, 1181, 1280, 1290, 2014, 2018, 2037, 2059, 2064, 2088, 2229, 2233, 2255, 2467,
-        2480, 2578, 2598, 5345,
+        1026, 1099, 1181, 1280, 1290, 2014, 2018, 2037, 2059, 2064, 2088, 2229, 2231, 2233, 2255,
+        2467, 2480, 2578, 2598, 5345,
     ];
-    let failures =
-        in_parallel(&seeds, 2, |&seed| sweep(Trial::Recovery, seed..seed + 1, 1, false).1);
-    assert_eq!(failures.concat(), [""; 0]);
+    crate::chance::assert_consoles_recover(&seeds);
 }
 
 /// A known issue, on about three seeds in a hundred.

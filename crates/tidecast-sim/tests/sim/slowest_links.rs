@@ -101,7 +101,7 @@ fn a_newcomer_with_an_uplink_of_4_kbits_tells_its_application() {
 fn members_below_a_jam_keep_their_places_and_keys_but_still_use_little_of_the_link() {
     let mode = Mode::Measured { until: Duration::from_secs(75) };
     let mut scenario =
-        Scenario { seed: 2, length: 40 << 20, mode, symmetric: true, ..Scenario::steady(3, 30) };
+        Scenario { length: 40 << 20, mode, symmetric: true, ..Scenario::steady(3, 30) };
     let (left_bps, [at, lasts]) = (300_000, [10, 40].map(Duration::from_secs));
     let factor = left_bps as f64 / scenario.provider.backbone_bps as f64;
     scenario.faults.push(Fault { at, lasts, trouble: Trouble::Backbone(Change::Rate { factor }) });
