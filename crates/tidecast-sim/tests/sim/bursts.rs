@@ -84,5 +84,5 @@ fn the_one_edge_of_24_that_returns_is_found_in_time_through_loss() {
 #[test]
 #[should_panic(expected = "no block and no refusal")]
 fn the_one_edge_of_24_that_returns_is_always_found_in_time() {
-    (5..1000).for_each(find_the_one_edge_of_24);
+    (0..1000).for_each(find_the_one_edge_of_24);
 }

@@ -55,11 +55,11 @@ fn a_few_consoles_are_answered_through_their_own_flood_of_unicast() {
     assert!(silences.iter().all(|it| *it < Duration::from_secs(10)), "{silences:?}");
 }
 
-/// A known issue, on about one seed in 400.
+/// A known issue, on about one seed in 1,000.
 #[test]
 #[should_panic(expected = "heard nothing")]
 fn a_few_consoles_that_share_200_kbits_are_always_answered() {
-    for seed in (179..4000).chain(10..179) {
+    for seed in (1168..4000).chain(10..1168) {
         let silence = silence_of_a_few(200e3, seed);
         assert!(silence < Duration::from_secs(10), "seed {seed} heard nothing for {silence:?}");
     }
