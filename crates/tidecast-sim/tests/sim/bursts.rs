@@ -77,7 +77,11 @@ fn find_the_one_edge_of_24(seed: u64) {
 
 #[test]
 fn the_one_edge_of_24_that_returns_is_found_in_time_through_loss() {
-    crate::chance::assert_fails_at_most(1, 0..8, find_the_one_edge_of_24);
+    crate::chance::assert_fails_at_most(
+        (1, "no block and no refusal"),
+        0..8,
+        find_the_one_edge_of_24,
+    );
 }
 
 /// A known issue, on a few seeds in a hundred.

@@ -108,10 +108,13 @@ fn a_start_with_slow_leaves_gives_a_game_no_lag() {
 
 #[test]
 fn a_console_takes_only_what_a_video_leaves() {
-    crate::chance::assert_fails_at_most(17, 0..32, |seed| {
+    crate::chance::assert_fails_at_most((17, "the video"), 0..32, |seed| {
         let download = &figures_in("video+gb=0.2+scale=2", seed).downloads[0];
         let video = download.video.unwrap();
-        assert!(download.line_stretch < 1.1 * download.best_stretch, "{download:?}");
+        assert!(
+            download.line_stretch < 1.1 * download.best_stretch,
+            "slow beside the video: {download:?}"
+        );
         assert!(video.quality > 0.95 && video.stalled.is_zero(), "the video suffered: {video:?}");
     });
 }

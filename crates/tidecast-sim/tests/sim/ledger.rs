@@ -123,7 +123,7 @@ fn tcp_on_the_link_is_charged_to_neighbours() {
     let mut scenario = steady(1);
     (scenario.provider.backbone_bps, scenario.provider.narrowest_link_bps) = (4_000_000, 4_000_000);
     scenario.links = vec![Link { neighbours, ..Link::new(None, 4_000_000) }];
-    crate::chance::assert_fails_at_most(2, 0..32, |seed| {
+    crate::chance::assert_fails_at_most((2, "(Neighbours, "), 0..32, |seed| {
         assert_charged(&Scenario { seed, ..scenario.clone() }, Entry::Neighbours, 5.0..400.0)
     });
 }

@@ -109,7 +109,7 @@ fn played(case: &str, seed: u64) -> Download {
 /// In some seeds BBR's queue does not show while the console first climbs.
 #[test]
 fn what_bbr_leaves_of_a_line_is_not_long_taken_for_all_of_it() {
-    crate::chance::assert_fails_at_most(4, (500..531).chain([2]), |seed| {
+    crate::chance::assert_fails_at_most((4, ", in seed "), (500..531).chain([2]), |seed| {
         let stretch = played("bbr+stays+line=50-200+gb=0.6+scale=4", seed).line_stretch;
         assert!(stretch < 3.5, "{stretch}, in seed {seed}");
     });

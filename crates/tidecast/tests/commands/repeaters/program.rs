@@ -53,9 +53,10 @@ fn answers_on(
     system(&format!("ip address add {other} dev eth0 nodad"));
     let socket = UdpSocket::bind((other.split('/').next().unwrap(), 0)).unwrap();
     router.enter();
-    system(&format!("ip address add {own} dev {interface} nodad"));
     system(&format!("ip link set {interface} up"));
     routes.iter().for_each(|route| _ = system(&format!("ip route add {route} dev {interface}")));
+    // Last, or the repeater could read the interface between its address and its routes.
+    system(&format!("ip address add {own} dev {interface} nodad"));
     socket.set_read_timeout(Some(Duration::from_millis(500))).unwrap();
     // The repeater reads its interfaces once a second.
     let is_answered = (0..6).any(|_| {
