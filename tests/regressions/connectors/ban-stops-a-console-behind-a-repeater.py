@@ -45,7 +45,7 @@ wait_for(
     lambda: all("provider's repeater" in it.log() for it in consoles.values()), 18, "the consoles to use the repeater"
 )
 lab.drop_at_edges(
-    "meta l4proto udp @th,64,72 0xc01a1a1a1a00006b3f accept; meta l4proto ipv6-icmp accept;"
+    "meta l4proto udp @th,64,72 0xc01a1a1a1a0000703f accept; meta l4proto ipv6-icmp accept;"
     f" ip saddr {v4(207)}-{v4(213)} drop; ip6 saddr {v6(207)}-{v6(213)} drop;"
 )
 
