@@ -207,6 +207,7 @@ it is. Commit 400fe04 is version 0.1.0. The carousel is whole for the last time 
 | [Light consoles](light-consoles.md) | How can the lab hold five million real connections? |
 | [Where the time goes](where-the-time-goes.md) | What limits the main job at full size? |
 | [Lucky seeds](lucky-seeds.md) | What is done with a test that passed by the luck of its seed? |
+| [Timing the installs](timing-the-installs.md) | What did the new install path gain, on a quiet machine? |
 | [Checking the redesigns' tests](checking-the-redesigns-tests.md) | Did any replaced test get looser? |
 | [Audit](audit.md) | What did an independent checker find? |
 | [Checks side by side](checks-side-by-side.md) | Where did the time of CI go, and what did running its steps at once break? |

@@ -9,3 +9,76 @@ One machine holds about a hundredth of that crowd. With 10,000 consoles it showe
 1. **Can a real host of eight cores carry one edge with 208,000 consoles, and then 312,000, and can another hold 100,000 light and summary consoles?** An eighth of the morning, with three edges and one build, is the smallest run with those loads. It also shows how long hosts take to start, and so what the whole costs.
 2. **Where does the time go when five million consoles are on 24 edges and a site is lost?** Nothing smaller has that many handshakes at once, or that much talk between edges.
 3. The first eighth collapsed, partly as its hosts of edges also carried 2 Gbit/s of channels each. **Do the new passes and queue hold that crowd, with a quarter of those channels?** The same ten machines tell that, before the whole is paid for.
+
+## The whole
+
+This was one run on 65 virtual machines of eight cores: 24 for edges, one for 20 whole consoles, and 40 for 250,000 summary and 4,750,000 light consoles. It had the new passes and the old control of links and rates. It cost about 250 core-hours, of which 36 were lost to a first start that failed, since the fabric had addresses for only 4,194,304 lines.
+
+**The fleet collapsed, and the run was void.** Hypervisors took 16% of all hosts' time. No byte was wrong, no nonce was reused, and no packet was opened after a lockout.
+
+**How long it took.** It was stopped at 1,080 s, when 58% had finished. The limit is each console's arrival, and then the time that its line needs for the bare bytes that it lacked. By that count half could end by about 480 s, 90% by about 670 s and the last by 910 s. Headers add 6% to the time of each download.
+
+| Phase, in seconds | Half | 90% | 99% | Last |
+|---|---|---|---|---|
+| Arrival | 240 | 432 | 475 | 480 |
+| The limit, for wired homes | 486 | 678 | 788 | 910 |
+| The end, for wired light consoles | 565 | Never | Never | Never |
+| The end, for homes on relays and for summary consoles | Never | Never | Never | Never |
+| From arrival to the first data, for the 70% that got any | 0.6 | 97 | 679 | 861 |
+| The longest wait of a wired light console whose edge was killed | 10 | 77 | 147 | 860 |
+| The same, for a home on a relay | 460 | 519 | 528 | 871 |
+
+90% never finished, so the shares below are over the whole run. The eight hosts whose edges were killed at 400 s are in the means.
+
+| Hosts | Computing | In the kernel | On disk | Stolen | Idle |
+|---|---|---|---|---|---|
+| Edges | 25% | 24% | 0% | 17% | 34% |
+| Crowds | 36% | 10% | 0% | 16% | 39% |
+
+| Threads on a host of one edge | Cores that ran | Threads that waited for a core |
+|---|---|---|
+| The edge's shards | 1.25, and 3.8 at most | 2.12 |
+| Its channels, with their reads | 0.27 | 1.54 |
+| Its history and its talk with other edges | 0.38 | 0.67 |
+| The lab's switch, checker and player | 0.65 | 0.81 |
+| The tunnels between the machines, which do the sending | 1.24 | 3.83 |
+
+| Stretch above 1, of summary consoles that finished | The median | The slowest 1% |
+|---|---|---|
+| An unused line | 0.12 | 1.57 |
+| Duplicates | 0.08 | 0.49 |
+| Decoding, as the lab models it | 0.03 | 0.47 |
+| Waiting to be served | 0.01 | 0.19 |
+| Headers | 0.06 | 0.09 |
+| Loss | 0.01 | 0.02 |
+| Not accounted for | 0.08 | 0.14 |
+
+Starting part-way inflates the duplicates and the decoding. Folders, disks, Wi-Fi and access links were not in the run.
+
+**Why the last were last.** They waited for a place. The fleet gave 126 million refusals, and 1.9 million consoles were still being refused at the end. No edge passed 151,000 connections or 3.9 cores, where its limit was 330,000. The machines mostly waited, so it is how they coordinate that must change.
+
+## The two eighths
+
+Each had 625,000 consoles, all at once, on three edges, and cost 13 core-hours. Both were void.
+
+| | Before the new passes | With them, and a quarter of the channels |
+|---|---|---|
+| Stolen from edges' hosts | 3% | 20% |
+| The most connections at an edge | 240,000 | 198,000 |
+| Refusals | 2.6 million | 3.5 million |
+| The median longest wait of a relay's home whose edge was killed | 33 s | 40 s |
+
+The second showed the collapse of the whole beforehand. We ran the whole all the same, for its table.
+
+## What stands in the way
+
+These causes are read from the logs and the code. None has been confirmed by removing it.
+
+1. **Strain is all or nothing.** A shard whose datagrams wait is *strained*, and turns every newcomer away for many seconds. It does so when it merely waits for a core, or when the lab's switch is late. Shards give way to the edge's other threads, and here they ran for less time than they waited. Admission should follow the CPU that is spare.
+2. **Relays lose their leases at such edges.** They logged that no edge answered, or that it had closed their connection. A pass then brings no ticket, which would explain why the new passes did not help those homes. A relay's reports should come before any console.
+3. **Refusing is dear.** In the first eighth, shards rose from about 2 cores to 5 as the refusals grew.
+4. **Channels hop.** An edge that stutters gives all its channels to another, which then does the same. The longest gap in a channel was 4.9 s, and 4% of consoles lost their channel.
+5. **Lockout reached 25.9 s,** where the design's bound is 25 and the promise is 30. That was not traced.
+6. **The lab takes too much of an edge's host.** Its switch and the tunnels took more cores than the edge's shards. A valid run needs them apart, or larger machines.
+
+One machine of 32 cores with one edge and 200,000 light consoles can show the first three, so that comes before another large run.
