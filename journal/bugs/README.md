@@ -617,3 +617,4 @@ Each entry says how a bug showed, what caused it, what was tried and what the fi
 | [1682](bug-1682-manifest-counted-as-an-install.md) | An install counted as finished once it had its manifest |
 | [1600](bug-1600-what-the-new-passes-got-wrong.md) | What the first passes that stood in for sessions got wrong |
 | [1601](bug-1601-passes-at-the-end-of-a-download.md) | Downloads that ended by a pass were counted twice, and two more faults of passes |
+| [1781](bug-1781-finished-by-pass-counted-as-failed.md) | A download that finished by its pass was also counted as failed |

@@ -33,6 +33,8 @@ const REPEAT_ROUNDS: u32 = 3;
 const AWAITED: Duration = Duration::from_mins(10);
 /// An edge remembers the downloads that began in the last [`AWAITED`], up to this many, and awaits as many.
 const MOST_DOWNLOADS: usize = 500_000;
+/// How long after its download has finished a console's handshake may still end.
+const LATE_HANDSHAKE: Duration = Duration::from_secs(10);
 /// The most departures that it goes on asking about after a restart.
 const MOST_SAVED: usize = 10_000;
 
@@ -161,8 +163,16 @@ impl OutcomeCounter {
             self.began = [HashMap::new(), std::mem::take(&mut self.began[0])];
             self.period_ends = now + AWAITED;
         }
-        self.began[0].insert(id, now);
+        let began = self.began[0].entry(id).or_default();
+        *began = now.max(*began);
         self.awaited.remove(&id);
+    }
+
+    /// Notes that a download has finished by its pass. A handshake that it had begun may yet give it
+    /// a session at some edge, which it then leaves without a word.
+    pub fn finish_by_pass(&mut self, now: Time, id: DownloadId) {
+        self.begin(now, id);
+        self.began[0].insert(id, now + LATE_HANDSHAKE);
     }
 
     /// Lets edges of 0.6 find a `report` of completion here. It returns the record, unless one of them may have
