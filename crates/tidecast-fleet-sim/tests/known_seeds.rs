@@ -92,3 +92,8 @@ fn no_older_grant_at_a_clone_undoes_a_ban_that_was_in_force() {
 fn no_lost_move_calls_off_the_same_move_in_the_history_that_won() {
     play(&[14200607]);
 }
+
+#[test]
+fn no_group_that_could_go_on_is_replaced() {
+    play(&[8800009351, 8800014775, 8800015434]);
+}

@@ -23,14 +23,6 @@ fn the_first_seeds_break_no_promise() {
     assert!(all.resumed > 500 && all.studios > 50 && all.products > 50, "{all:?}");
 }
 
-/// A known issue, on a rare seed.
-#[test]
-#[should_panic(expected = "NeedlessStart")]
-fn no_group_that_could_go_on_is_replaced() {
-    let seed = 8_800_009_351;
-    run(seed, &Mix::of(seed), None).unwrap();
-}
-
 #[test]
 fn a_seed_always_gives_the_same_run() {
     (0..20).for_each(|seed| {

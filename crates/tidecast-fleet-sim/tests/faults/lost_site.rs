@@ -104,3 +104,19 @@ fn every_voter_has_a_seat_again_once_the_archive_is_back() {
     fleet.confirm(Edit::RemoveEdge(EdgeId(5)));
     assert!(fleet.run_until(s(10.0), |fleet| fleet.status(0).voters.len() == 5));
 }
+
+#[test]
+fn a_voter_that_was_only_cut_off_can_vote_though_its_seat_returned_before_it_did() {
+    let mut fleet = fleet(4);
+    let [leader, away, ..] = fleet.roles::<4>();
+    fleet.isolate(&[away]);
+    fleet.set_archive_up(false);
+    fleet.run_for(s(5.0));
+    fleet.set_archive_up(true);
+    fleet.run_for(s(3.0));
+    fleet.set_archive_up(false);
+    fleet.stop(leader);
+    fleet.network.cuts.clear();
+    fleet.run_for(s(2.5));
+    assert!(fleet.run_until(s(5.0), all_serve));
+}

@@ -26,6 +26,14 @@ pub struct Version {
 /// Each voter, with the incarnation that casts its vote, if it has one.
 pub type Seats = BTreeMap<EdgeId, Option<Incarnation>>;
 
+/// A voter that has no seat for now.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Unseated {
+    pub edge: EdgeId,
+    /// Who held the seat. It may only be cut off, and must be able to vote if the seat returns before it does.
+    pub holder: Option<Incarnation>,
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Agreed {
     pub version: Version,
@@ -33,7 +41,7 @@ pub struct Agreed {
     pub seats: Vec<Seats>,
     /// A voter that the last set of seats leaves out, so that the group can outlast the loss of one more.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub unseated: Option<EdgeId>,
+    pub unseated: Option<Unseated>,
     pub head: Place,
     /// The last slot that the archive and most voters' copies have.
     pub confirmed: u64,
@@ -73,7 +81,13 @@ impl Agreed {
     /// The highest value that most voters have reached, seated or not. A quorum implies that, unless one is unseated.
     pub fn most_voters_value(&self, value: impl Fn(EdgeId) -> u64) -> u64 {
         let Some((unseated, seats)) = self.unseated.zip(self.seats.last()) else { return u64::MAX };
-        majority_value(seats.keys().copied().chain([unseated]).map(value))
+        majority_value(seats.keys().copied().chain([unseated.edge]).map(value))
+    }
+
+    /// The incarnation that last had an edge's seat.
+    pub fn holder(&self, edge: EdgeId) -> Option<Incarnation> {
+        let seated = self.seats.iter().rev().find_map(|seats| *seats.get(&edge)?);
+        seated.or_else(|| self.unseated.filter(|it| it.edge == edge)?.holder)
     }
 
     pub fn seats(&self, edge: EdgeId, incarnation: Incarnation) -> bool {

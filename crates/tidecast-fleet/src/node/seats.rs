@@ -16,7 +16,7 @@ use std::time::Duration;
 use tidecast_wire::ids::EdgeId;
 use tidecast_wire::time::Time;
 
-use super::agreed::Seats;
+use super::agreed::{Seats, Unseated};
 use super::group::seating;
 use super::host::{Host, Rule};
 use super::message::Ack;
@@ -37,7 +37,7 @@ impl Node {
     /// The next step from the group's seats towards those of the confirmed voters' present incarnations.
     ///
     /// It comes with the voter that those leave out, if any.
-    pub(super) fn next_seats(&self, host: &dyn Host) -> Option<(Vec<Seats>, Option<EdgeId>)> {
+    pub(super) fn next_seats(&self, host: &dyn Host) -> Option<(Vec<Seats>, Option<Unseated>)> {
         let member = self.member.as_ref()?;
         let present = &member.applied.seats;
         let voters = match member.applied.confirmed >= member.group.slot {
@@ -48,7 +48,7 @@ impl Node {
         let is_called_off = latest.old.is_none() && voters.old.as_ref() == Some(&latest.new);
         let voters = if is_called_off { latest } else { voters };
         let holder = |edge| {
-            let held = || present.iter().rev().find_map(|seats| *seats.get(&edge)?);
+            let held = || member.applied.holder(edge);
             self.up_to_date(edge, host.now()).map(|ack| ack.incarnation).or_else(held)
         };
         let (mut wanted, unseated) = (seating(voters, holder, host), self.to_unseat(voters, host));
@@ -58,7 +58,7 @@ impl Node {
         }
         let added = Vec::from_iter(wanted.iter().filter(|it| !present.contains(it)).cloned());
         let next = if added.is_empty() { wanted } else { [present.clone(), added].concat() };
-        Some((next, unseated))
+        Some((next, unseated.map(|edge| Unseated { edge, holder: holder(edge) })))
     }
 
     fn to_unseat(&self, voters: &Voters, host: &dyn Host) -> Option<EdgeId> {
@@ -77,7 +77,8 @@ impl Node {
             voters.contains(*edge) && !can_return
         };
         let is_gone = |edge: &EdgeId| is_down && leader.silence(*edge, now) > DOWN_AFTER;
-        member.applied.unseated.filter(stays).or_else(|| voters.new.iter().copied().find(is_gone))
+        let unseated = member.applied.unseated.map(|it| it.edge);
+        unseated.filter(stays).or_else(|| voters.new.iter().copied().find(is_gone))
     }
 
     pub(super) fn next_change_of_members(&self, host: &dyn Host) -> Option<Body> {
