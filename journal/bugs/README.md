@@ -618,3 +618,4 @@ Each entry says how a bug showed, what caused it, what was tried and what the fi
 | [1600](bug-1600-what-the-new-passes-got-wrong.md) | What the first passes that stood in for sessions got wrong |
 | [1601](bug-1601-passes-at-the-end-of-a-download.md) | Downloads that ended by a pass were counted twice, and two more faults of passes |
 | [1781](bug-1781-finished-by-pass-counted-as-failed.md) | A download that finished by its pass was also counted as failed |
+| [1860](bug-1860-lost-try-counted-a-download-twice.md) | Beside an edge of 0.6, a lost try counted a download twice |

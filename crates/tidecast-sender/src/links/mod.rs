@@ -40,7 +40,7 @@ pub(crate) use claims::{Claim, Lines};
 pub use division::{Division, Opening, Supply, divide};
 pub(crate) use home::EdgeLoads;
 pub(crate) use jam::Branch;
-pub(crate) use outcomes::{ASKED_AT_ONCE, OutcomeCounter};
+pub(crate) use outcomes::{ASKED_AT_ONCE, Completion, OutcomeCounter};
 pub use outcomes::{Departed, DownloadId, Outcomes, SavedOutcomes};
 pub(crate) use port::Port;
 pub(crate) use queue::{Class, Ticket};

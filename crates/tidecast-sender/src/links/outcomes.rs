@@ -7,7 +7,7 @@
 //! An edge of 0.6 counts its finished downloads outside the fleet's [set](crate::finished). While one may be running,
 //! so do the others, and each asks in the same way whether another has counted a report that a console repeats.
 
-use std::collections::{BTreeMap, HashMap, VecDeque};
+use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -29,6 +29,8 @@ const HEARTBEATS: [usize; 2] = [16, 4];
 const ROUNDS: u32 = 7;
 /// A repeated report counts once so many rounds in which all edges answer have not found it at any.
 const REPEAT_ROUNDS: u32 = 3;
+/// Any try of a report may be lost, so one is checked against so many others. A console has time for no more.
+const TRIES: u8 = 16;
 /// How long a console can take to come back and be taken out of the count.
 const AWAITED: Duration = Duration::from_mins(10);
 /// An edge remembers the downloads that began in the last [`AWAITED`], up to this many, and awaits as many.
@@ -46,6 +48,15 @@ pub struct DownloadId {
     /// The XXH3 of the identity, seeded with the title's number.
     #[n(0)]
     hash: u64,
+}
+
+/// One try of a console's report that it has finished.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Completion {
+    pub download: DownloadId,
+    pub elapsed_ms: u64,
+    /// How many tries went before it.
+    pub tries: u8,
 }
 
 /// A download that left an edge unfinished.
@@ -107,11 +118,21 @@ pub(crate) struct OutcomeCounter {
     /// The order in which those are asked about, each with when it left. The first have had under [`ROUNDS`].
     turns: [VecDeque<(DownloadId, Time)>; 2],
     now: Time,
-    /// The repeated reports that an edge of 0.6 may have counted, by its name for their previous tries, each with
-    /// when it came and the rounds that it has had.
-    repeats: BTreeMap<DownloadId, (Record, Time, u32)>,
+    /// The repeated reports that may have been counted outside the set, by the names of their previous tries.
+    repeats: BTreeMap<DownloadId, Repeat>,
+    /// The tries that could follow those which came here, lately and before that. An edge of 0.6 asks only about the
+    /// try before its own, which may have been lost.
+    later_tries: [HashSet<DownloadId>; 2],
     /// Whether an edge is down or cut off, and so can't say yet what it has counted.
     pub lacks_an_edge: bool,
+}
+
+#[derive(Debug)]
+struct Repeat {
+    record: Record,
+    earlier_tries: Vec<DownloadId>,
+    came: Time,
+    rounds: u32,
 }
 
 #[derive(Debug)]
@@ -149,11 +170,14 @@ impl DownloadId {
         let seed = title.number().on_the_wire().into();
         Self { hash: XxHash3_64::oneshot_with_seed(seed, console.as_str().as_bytes()) }
     }
+}
 
-    /// What an edge of 0.6 calls the report of its completion that followed so many `tries`.
-    pub(crate) fn of_completion(self, elapsed_ms: u64, tries: u8) -> Self {
-        let report = [elapsed_ms, tries.into()].map(u64::to_le_bytes);
-        Self { hash: XxHash3_64::oneshot_with_seed(self.hash, report.as_flattened()) }
+impl Completion {
+    /// What an edge of 0.6 calls the try of this report that followed so many others.
+    fn name_of(self, tries: u8) -> DownloadId {
+        let report = [self.elapsed_ms, tries.into()].map(u64::to_le_bytes);
+        let hash = XxHash3_64::oneshot_with_seed(self.download.hash, report.as_flattened());
+        DownloadId { hash }
     }
 }
 
@@ -175,23 +199,36 @@ impl OutcomeCounter {
         self.began[0].insert(id, now + LATE_HANDSHAKE);
     }
 
-    /// Lets edges of 0.6 find a `report` of completion here. It returns the record, unless one of them may have
-    /// counted the `previous` try.
+    /// Lets edges of 0.6 find a `report` here. It returns the record, unless an earlier try may have been counted.
+    /// So of all the tries that reach any edge, only the first counts.
     pub fn check_with_old_edges(
         &mut self,
         now: Time,
         record: Record,
-        report: DownloadId,
-        previous: Option<DownloadId>,
+        report: Completion,
     ) -> Option<Record> {
-        self.begin(now, report);
-        let Some(previous) = previous.filter(|_| self.repeats.len() < MOST_SAVED) else {
-            return Some(record);
-        };
-        if !self.has_begun_since(previous, now - AWAITED) {
-            self.repeats.insert(previous, (record, now, 0));
+        let Completion { tries, .. } = report;
+        let name = |tries| report.name_of(tries);
+        let earlier_tries = Vec::from_iter((tries.saturating_sub(TRIES)..tries).map(name));
+        let is_known = earlier_tries.iter().any(|id| self.has_had(*id, now - AWAITED));
+        self.begin(now, name(tries));
+        if self.later_tries[0].len() >= MOST_DOWNLOADS {
+            self.later_tries = [HashSet::new(), std::mem::take(&mut self.later_tries[0])];
         }
-        None
+        for id in (tries..=tries.saturating_add(TRIES)).map(name) {
+            self.later_tries[0].insert(id);
+            // A later try has overtaken this one.
+            self.repeats.remove(&id);
+        }
+        match earlier_tries.last().filter(|_| self.repeats.len() < MOST_SAVED) {
+            _ if is_known => None,
+            None => Some(record),
+            Some(&previous) => {
+                let repeat = Repeat { record, earlier_tries, came: now, rounds: 0 };
+                self.repeats.insert(previous, repeat);
+                None
+            }
+        }
     }
 
     /// Counts a finished download as 0.6 does.
@@ -203,8 +240,8 @@ impl OutcomeCounter {
 
     /// The repeated reports that no other edge has claimed.
     pub fn take_unclaimed(&mut self) -> Vec<Record> {
-        let unclaimed = self.repeats.extract_if(.., |_, (.., rounds)| *rounds >= REPEAT_ROUNDS);
-        unclaimed.map(|(_, (record, ..))| record).collect()
+        let unclaimed = self.repeats.extract_if(.., |_, it| it.rounds >= REPEAT_ROUNDS);
+        unclaimed.map(|(_, repeat)| repeat.record).collect()
     }
 
     /// Notes that a download which `began` here has left unfinished.
@@ -240,10 +277,14 @@ impl OutcomeCounter {
     ) -> Vec<Departed> {
         self.now = now;
         let mut asked = Vec::new();
-        for (id, (_, came, rounds)) in self.repeats.iter_mut().take(HEARTBEATS[0] * ASKED_AT_ONCE) {
+        for Repeat { earlier_tries, came, rounds, .. } in self.repeats.values_mut() {
+            if asked.len() + earlier_tries.len() > HEARTBEATS[0] * ASKED_AT_ONCE {
+                break;
+            }
             let must_wait = self.lacks_an_edge && now - *came < AWAITED;
             *rounds = if must_wait { 0 } else { *rounds + 1 };
-            asked.push(Departed { id: *id, age_ms: AWAITED.as_millis() as u32 });
+            let age_ms = AWAITED.as_millis() as u32;
+            asked.extend(earlier_tries.iter().map(|&id| Departed { id, age_ms }));
         }
         for queue in [1, 0].into_iter().filter(|_| in_touch) {
             let mut turns = Vec::new();
@@ -283,14 +324,19 @@ impl OutcomeCounter {
     /// Those of another edge's departed downloads that have begun here since they began there.
     pub fn find(&self, now: Time, departed: &[Departed]) -> impl Iterator<Item = DownloadId> {
         let began = move |it: &Departed| now - Duration::from_millis(it.age_ms.into());
-        departed.iter().filter(move |it| self.has_begun_since(it.id, began(it))).map(|it| it.id)
+        departed.iter().filter(move |it| self.has_had(it.id, began(it))).map(|it| it.id)
     }
 
     /// Notes that another edge has taken these downloads on.
     pub fn note_found(&mut self, found: &[DownloadId]) {
         for id in found {
             self.awaited.remove(id);
-            self.repeats.remove(id);
+        }
+        let found = HashSet::<_>::from_iter(found);
+        let asked = self.repeats.iter().take(HEARTBEATS[0] * ASKED_AT_ONCE);
+        let claimed = asked.filter(|(_, it)| it.earlier_tries.iter().any(|id| found.contains(id)));
+        for id in Vec::from_iter(claimed.map(|(id, _)| *id)) {
+            self.repeats.remove(&id);
         }
     }
 
@@ -332,6 +378,11 @@ impl OutcomeCounter {
         total.add(self.settled.clone());
         self.awaited.values().for_each(|download| download.count(&mut total, u64::saturating_add));
         total
+    }
+
+    /// Whether a download has begun here since then, or a report has come by this try or an earlier one.
+    fn has_had(&self, id: DownloadId, since: Time) -> bool {
+        self.has_begun_since(id, since) || self.later_tries.iter().any(|it| it.contains(&id))
     }
 
     fn has_begun_since(&self, id: DownloadId, since: Time) -> bool {

@@ -8,7 +8,7 @@ use tidecast_wire::time::Time;
 use super::Stats;
 use crate::base::lock::lock;
 use crate::finished::{Batch, FinishedSet, Intake, Record, Sums};
-use crate::links::DownloadId;
+use crate::links::{Completion, DownloadId};
 
 /// How long after the last edge of 0.6 has gone a repeat can still follow a report that was counted outside the set.
 const OLD_REPEATS: Duration = Duration::from_secs(15);
@@ -62,17 +62,12 @@ impl Stats {
         reports.iter().for_each(|report| counter.begin(now, *report));
     }
 
-    /// Counts the download of which `report` is the last. Edges of 0.6 know it by that, and by its `previous` try.
-    pub(crate) fn count_finished(
-        &self,
-        now: Time,
-        record: Record,
-        (report, previous): (DownloadId, Option<DownloadId>),
-    ) {
+    /// Counts the download of which `report` is the last.
+    pub(crate) fn count_finished(&self, now: Time, record: Record, report: Completion) {
         let may_be_outside = lock(&self.old_edges)
             .is_some_and(|(last, has_any)| has_any || now - last < OLD_REPEATS);
         let record = match may_be_outside {
-            true => self.outcome_counter().check_with_old_edges(now, record, report, previous),
+            true => self.outcome_counter().check_with_old_edges(now, record, report),
             false => Some(record),
         };
         record.into_iter().for_each(|record| self.count_checked(record));

@@ -238,6 +238,21 @@ fn a_download_is_counted_once_though_its_edge_dies_while_it_is_cut_off() {
     }
 }
 
+/// Makes the try of the last report that follows so many, at an edge that knows of one of 0.6.
+fn try_beside_old(fleet: &mut Fleet, edge: usize, completions: u8) {
+    let stats = &fleet.edge(edge).stats.clone();
+    stats.set_has_old_edges(fleet.edge(edge).now, true);
+    come(fleet, edge, moved_as_of_old(LAST).map(|it| Reported { completions, ..it }));
+    report(fleet, edge, LAST);
+}
+
+/// What is counted as 0.6 does it, and what is in the set.
+fn counts_beside_old(fleet: &mut Fleet) -> (u64, u64) {
+    fleet.run(3000);
+    let own = (0..3).flat_map(|edge| fleet.edge(edge).stats.outcomes().titles.into_values());
+    (own.sum(), level(fleet).downloads)
+}
+
 #[test]
 fn a_repeat_does_not_count_if_an_edge_of_0_6_has_counted_the_report() {
     // What 0.6 calls the first try of that report.
@@ -248,18 +263,29 @@ fn a_repeat_does_not_count_if_an_edge_of_0_6_has_counted_the_report() {
         [1000 * LAST, 0].map(u64::to_le_bytes).as_flattened(),
     );
     let report_of_old: DownloadId = minicbor::decode(&minicbor::to_vec([hash]).unwrap()).unwrap();
-    for holder in [None, Some(1), Some(2)] {
+    for (holder, tries) in [None, Some(1), Some(2)].into_iter().flat_map(|it| [(it, 1), (it, 4)]) {
         let mut fleet = fleet();
-        let edge = fleet.edge(1);
-        edge.stats.set_has_old_edges(edge.now, true);
         if let Some(holder) = holder.map(|it| fleet.edge(it)) {
             holder.stats.note_old_completions(holder.now, &[report_of_old]);
         }
-        come(&mut fleet, 1, moved_as_of_old(LAST));
-        report(&mut fleet, 1, LAST);
-        fleet.run(3000);
-        let own = fleet.edge(1).stats.outcomes().titles.into_values().sum::<u64>();
-        assert_eq!((own, level(&mut fleet).downloads), (holder.is_none().into(), 0), "{holder:?}");
+        try_beside_old(&mut fleet, 1, tries);
+        assert_eq!(counts_beside_old(&mut fleet), (holder.is_none().into(), 0), "{holder:?}");
+    }
+}
+
+#[test]
+fn beside_an_edge_of_0_6_a_report_counts_once_whichever_of_its_tries_arrive() {
+    let arrivals: [&[_]; 5] = [
+        &[(0, 0), (1, 2)],
+        &[(0, 0), (0, 3), (1, 5), (0, 9)],
+        &[(0, 2), (1, 4), (2, 7)],
+        &[(0, 3), (0, 1)],
+        &[(1, 4), (0, 2)],
+    ];
+    for tries in arrivals {
+        let mut fleet = fleet();
+        tries.iter().for_each(|&(edge, nth)| try_beside_old(&mut fleet, edge, nth));
+        assert_eq!(counts_beside_old(&mut fleet), (1, 0), "{tries:?}");
     }
 }
 

@@ -10,7 +10,7 @@ use crate::base::tuning::PATIENCE;
 use crate::census::{Bytes, Routes};
 use crate::channels::shared::SharedState;
 use crate::finished::{FinishedId, Place, Ration, Record};
-use crate::links::{DownloadId, Reception};
+use crate::links::{Completion, DownloadId, Reception};
 use crate::stats::Stats;
 
 /// A download takes in somewhat more than its title, and no console is believed beyond so many times that.
@@ -71,9 +71,8 @@ impl Session {
         // A run that finds every block on its disk only checks a download that has been counted.
         let is_allowed = record.bytes.total() > 0 && stats.intake().allows(came, &record, ration);
         if is_allowed {
-            let report = |tries| id.of_completion(measured.elapsed_ms, tries);
-            let reports = (report(record.repeats), record.repeats.checked_sub(1).map(report));
-            stats.count_finished(came, record, reports);
+            let (elapsed_ms, tries) = (measured.elapsed_ms, record.repeats);
+            stats.count_finished(came, record, Completion { download: id, elapsed_ms, tries });
         }
     }
 
