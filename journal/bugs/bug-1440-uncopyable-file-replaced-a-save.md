@@ -21,6 +21,6 @@ Two more ways to lose a save were in the tidying after a killed copy. It compare
 
 **A wrong guess.** We took a card that root has mounted for a common case. The script showed that a player there can set no mode, so only a build with the card's own modes could ever be installed. Any other failed after the old build had gone, if every file changed. A trial now finds that out first.
 
-**Cost.** Such a player's files are now written twice too. With no lease, a game that saves under a name in the instant that it is being filled can get the build's bytes after its own. None of its own is overwritten, and the file is then kept. We looked for a cure again, and found none. A folder would hold the name against a game, but no file can be renamed over one. To cut our bytes off afterwards would need to know where the save ends, and a game that has emptied the file may write over their start. `save-during-a-copy-on-exfat-is-appended-to.py` shows it.
+**Cost.** Such a player's files are now written twice too. With no lease, a save could still get the build's bytes after its own, which is [bug 1880](bug-1880-save-was-appended-to.md).
 
 **Tests.** `a_save_under_the_name_of_an_open_file_survives_such_a_disk_too`, which was expected to fail before, the other tests in `copies.rs`, two in `other_disks.rs`, and `tests/regressions/installs/no-rename-takes-a-games-name-on-exfat.py`, which fails with 0.6.

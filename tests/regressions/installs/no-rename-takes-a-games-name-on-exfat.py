@@ -1,6 +1,6 @@
-"""On an exFAT that root has mounted through FUSE, a player's update takes no name in the game by a rename.
+"""On an exFAT that is mounted through FUSE, an update takes no name in the game by a rename.
 
-Every rename there replaces, so it could delete a save that was made just before. Linux gives that player no lease.
+Every rename there replaces, so it could delete a save that was made just before.
 """
 
 import os
@@ -9,7 +9,7 @@ from pathlib import Path
 
 from harness import MB, bug, fine, need, noise, sh
 from harness.disks import card
-from harness.folders import differences, get, install, publish, up, write
+from harness.folders import differences, get, install, publish, up
 
 PLAYER = ["setpriv", "--reuid=65534", "--regid=65534", "--clear-groups"]
 
@@ -19,10 +19,6 @@ def body():
     new = {"game.bin": noise("new", 9 * MB), "slot": b"still empty", "maps/first": b"new"}
     publish("kestrel-1.0", old)
     publish("kestrel-1.1", new)
-    # That player can set no mode there, so this one has the card's own.
-    write("open", new)
-    sh("chmod -R 777 open")
-    up.admin("publish", "open", "--name", "kestrel-1.2", "--spool", "spool", quiet=True)
     with card():
         install("kestrel-1.0", "card/game", old, "--unicast-only")
         Path("card/game/slot").write_bytes(b"level 57")
@@ -30,9 +26,9 @@ def body():
         need(os.stat("card/game/slot").st_uid == 0, "the card is not root's")
         code, words = get("kestrel-1.1", "card/game", "--unicast-only", before=PLAYER)
         if code == 0 or differences("card/game", {**old, "slot": b"level 57"}):
-            bug(f"a build whose modes can't be set was not refused before any change: {words}")
-        tracer = ["strace", "-fyzo", "trace", "-e", "trace=/^rename", *PLAYER]
-        code, words = get("kestrel-1.2", "card/game", "--unicast-only", before=tracer)
+            bug(f"another user's update was not refused before any change: {words}")
+        tracer = ["strace", "-fyzo", "trace", "-e", "trace=/^rename"]
+        code, words = get("kestrel-1.1", "card/game", "--unicast-only", before=tracer)
         need(code == 0, f"the update failed: {words}")
         if differences("card/game", {**new, "slot.yours-1": b"level 57"}):
             bug("the folder is not the build and the save")

@@ -1,7 +1,7 @@
 //! Moves a file out of the work folder on a disk whose only way to take a free name is to create it.
 //!
 //! The new file is filled under a lease, so a game that opens it meanwhile waits, and then writes last. Where
-//! Linux gives no lease, as on another user's mount, it is only added to, which overwrites nothing of the game's.
+//! Linux gives no lease, as on another user's mount, no copy is made: its bytes could end up in a save.
 //! A note in the work folder names the copy until it is whole.
 
 use std::fs::File;
@@ -35,6 +35,9 @@ pub enum Uncopyable {
     /// It has a bad sector, its mode keeps it shut, or it is a pipe or a device.
     #[error("it can't be read, and this disk can only move it by a copy")]
     Unreadable,
+    /// Nothing would keep a game from saving into the copy.
+    #[error("this disk can only move it by a copy, which is safe only for the user who mounted it")]
+    Unleased,
 }
 
 impl Uncopyable {
@@ -66,7 +69,7 @@ pub fn move_by_copy(
     let source = found.is_file().then(|| from.0.open(from.1).ok()).flatten();
     let source = Arc::new(source.ok_or(Uncopyable::Unreadable)?.into_std());
     let lease = lease_if_any(&source).map_err(|_| Uncopyable::Open)?;
-    let file = match write_note(top, paths).and_then(|()| create(to)) {
+    let file = match write_note(top, paths).and_then(|()| create(top, to)) {
         Ok(file) => file,
         Err(error) => return if_present(top.remove_file(NOTE)).and(Err(error)),
     };
@@ -79,6 +82,11 @@ pub fn move_by_copy(
     from.0.remove_file(from.1).and(top.remove_file(NOTE))
 }
 
+/// Whether Linux would give a lease on a new file that is on the same disk as this new one.
+pub fn can_be_leased(new: File) -> bool {
+    !matches!(lease_if_any(&new.into()), Ok(None))
+}
+
 /// Fails if the file is open elsewhere. It is `None` if Linux won't tell.
 fn lease_if_any(file: &Arc<File>) -> io::Result<Option<Lease>> {
     match Lease::take(file.clone()) {
@@ -87,18 +95,21 @@ fn lease_if_any(file: &Arc<File>) -> io::Result<Option<Lease>> {
     }
 }
 
-fn create((folder, name): Place) -> io::Result<File> {
+/// The note, which must be there, shows beforehand whether the new file will have a lease.
+fn create(top: &Dir, (folder, name): Place) -> io::Result<File> {
+    if !can_be_leased(top.open(NOTE)?.into_std()) {
+        return Err(Uncopyable::Unleased.into());
+    }
     Ok(folder.open_with(name, OpenOptions::new().append(true).create_new(true))?.into_std())
 }
 
 fn fill(file: File, source: &File, go_on: GoOn) -> io::Result<()> {
     let (file, found) = (Arc::new(file), source.metadata()?);
-    let lease = lease_if_any(&file).map_err(|_| ErrorKind::AlreadyExists)?;
+    let lease = Lease::take(file.clone()).map_err(|_| ErrorKind::AlreadyExists)?;
     if file.metadata()?.len() > 0 {
         return Err(ErrorKind::AlreadyExists.into());
     }
     let _some_disks_have_none = file.set_permissions(found.permissions());
-    let has_met_writer = || lease.as_ref().is_some_and(Lease::has_met_writer);
     let mut copy = || {
         let mut buffer = Vec::new();
         for at in (0..found.len().max(1)).step_by(STEP as usize) {
@@ -108,17 +119,16 @@ fn fill(file: File, source: &File, go_on: GoOn) -> io::Result<()> {
                 return Err(ErrorKind::Interrupted.into());
             }
             // Linux would let a writer in before a long copy is whole.
-            let is_awaited = at > 0 && has_met_writer();
+            let is_awaited = at > 0 && lease.has_met_writer();
             if is_awaited || file.metadata()?.len() != at {
                 return Err(ErrorKind::AlreadyExists.into());
             }
-            // Linux appends these even if a game has moved the end since.
             file.write_all_at(&buffer, at).and_then(|()| file.sync_all())?;
         }
         Ok(())
     };
     let outcome = copy();
-    if outcome.is_err() && lease.is_some() && !has_met_writer() {
+    if outcome.is_err() && !lease.has_met_writer() {
         let _it_may_hold_anything = file.set_len(0);
     }
     outcome
@@ -157,7 +167,7 @@ fn give_back(top: &Dir, path: &str) -> io::Result<()> {
         if users::has_others(&save) {
             return Err(Uncopyable::Open.into());
         }
-        fill(create((top, path))?, &save, &mut || true)
+        fill(create(top, (top, path))?, &save, &mut || true)
     };
     copy().or_else(|_| top.rename(ASIDE, top, Spare::beside(path).path()))
 }

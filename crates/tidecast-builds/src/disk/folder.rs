@@ -445,6 +445,7 @@ impl Disk for Folder {
                 entries,
                 can_punch,
                 moves_by_copy,
+                can_name_files: !moves_by_copy || copies::can_be_leased(file),
                 takes_any_name: self.is_local,
             })
         };

@@ -186,6 +186,8 @@ pub struct Room {
     pub can_punch: bool,
     /// Whether a file needs room for a copy while it leaves the work folder.
     pub moves_by_copy: bool,
+    /// Whether a file can get its name with no risk to a save. A copy needs a lease for that.
+    pub can_name_files: bool,
     /// Whether it is known to take any name that a build may have.
     pub takes_any_name: bool,
 }

@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use super::guard::is_in_work;
 use super::journal::{Action, Journal};
 use super::keeping::{
-    Departure, UNCONFIRMED, confirm, is_unreadable, plan_departures, rehouse, set_aside,
+    Departure, UNCONFIRMED, confirm, is_never_copied, plan_departures, rehouse, set_aside,
 };
 use super::site::Site;
 use super::survey::{Standing, Survey};
@@ -249,7 +249,7 @@ impl Undoing<'_, '_> {
         }
         if is_free(&mut site.disk, from)? {
             match site.rearrange(to, Change::MoveTo(from)) {
-                Err(error) if is_unreadable(&error) => self.is_whole = false,
+                Err(error) if is_never_copied(&error) => self.is_whole = false,
                 outcome => return outcome,
             }
         }

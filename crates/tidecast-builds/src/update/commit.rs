@@ -6,7 +6,7 @@ use std::collections::VecDeque;
 use std::ops::Range;
 
 use super::guard::is_in_work;
-use super::keeping::is_unreadable;
+use super::keeping::is_never_copied;
 use super::room::bytes_of;
 use super::site::{Site, Step};
 use super::source::{Labour, Stage};
@@ -146,7 +146,7 @@ impl Commit<'_, '_> {
                 Err(Error::Changed(entry.path.into()))
             }
             // The next round makes it elsewhere.
-            Err(error) if is_unreadable(&error) => Err(Error::Changed(entry.path.into())),
+            Err(error) if is_never_copied(&error) => Err(Error::Changed(entry.path.into())),
             outcome => outcome,
         }
     }

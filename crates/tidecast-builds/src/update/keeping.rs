@@ -259,15 +259,15 @@ pub fn set_aside<'p>(
     (name, spare): (&'p str, &'p Spare),
 ) -> Result<&'p str> {
     match site.rearrange(path, Change::MoveTo(name)) {
-        Err(error) if is_unreadable(&error) => site.disk.rename(path, spare).map(|()| spare.path()),
+        Err(error) if is_never_copied(&error) => site.disk.rename(path, spare).map(|()| spare.path()),
         outcome => outcome.map(|()| name),
     }
 }
 
-/// Whether a move failed as the disk can only copy, and can't read the file.
-pub fn is_unreadable(error: &Error) -> bool {
+/// Whether a move failed as the disk can only copy, and no later run could copy this file either.
+pub fn is_never_copied(error: &Error) -> bool {
     let Error::Disk { cause, .. } = error else { return false };
-    Uncopyable::of(cause) == Some(Uncopyable::Unreadable)
+    Uncopyable::of(cause).is_some_and(|why| why != Uncopyable::Open)
 }
 
 /// Deals with a file that can't return, as when the player has since used its name or removed its folder.

@@ -5,11 +5,11 @@ use std::collections::HashSet;
 use super::site::Site;
 use super::survey::{Standing, Survey};
 use super::work::Work;
-use crate::disk::{Change, Disk, Stat, remove_all};
+use crate::disk::{Change, Disk, Stat, Uncopyable, remove_all};
 use crate::error::{Error, Result};
 use crate::manifest::{Entry, Kind, Manifest, join, name_of};
 
-/// Fails if the disk can't hold a new link, name or mode, as exFAT can't. Each file system has rules of its
+/// Fails if the disk can't hold a new file, link, name or mode, as exFAT can't. Each file system has rules of its
 /// own, so every name is tried unless it is known to have none.
 pub fn check_disk_holds<'m>(
     site: &mut Site,
@@ -24,7 +24,13 @@ pub fn check_disk_holds<'m>(
     remove_all(&mut site.disk, &folder)?;
     site.disk.change(&folder, Change::MakeFolder)?;
     site.disk.change(&file, Change::Resize(0))?;
-    let (mut names, is_in_doubt) = (HashSet::new(), !site.disk.room()?.takes_any_name);
+    let room = site.disk.room()?;
+    let is_file = |entry: &Entry| matches!(entry.kind, Kind::File { .. });
+    if let Some(entry) = survey.wrong(target).find(is_file).filter(|_| !room.can_name_files) {
+        let (path, cause) = (entry.path.into(), Uncopyable::Unleased.into());
+        return Err(Error::UnfitDisk { path, cause });
+    }
+    let (mut names, is_in_doubt) = (HashSet::new(), !room.takes_any_name);
     let added = target.entries().filter(|entry| survey.standing[entry.number] == Standing::Absent);
     for entry in added.filter(|entry| is_in_doubt && names.insert(name_of(entry.path))) {
         site.advance(0)?;

@@ -295,6 +295,7 @@ impl Disk for MemoryDisk {
             entries: None,
             can_punch: !self.has_no_holes,
             moves_by_copy: self.moves_by_copy,
+            can_name_files: true,
             takes_any_name: self.takes_any_name,
         })
     }
