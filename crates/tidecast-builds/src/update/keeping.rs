@@ -259,7 +259,9 @@ pub fn set_aside<'p>(
     (name, spare): (&'p str, &'p Spare),
 ) -> Result<&'p str> {
     match site.rearrange(path, Change::MoveTo(name)) {
-        Err(error) if is_never_copied(&error) => site.disk.rename(path, spare).map(|()| spare.path()),
+        Err(error) if is_never_copied(&error) => {
+            site.disk.rename(path, spare).map(|()| spare.path())
+        }
         outcome => outcome.map(|()| name),
     }
 }
