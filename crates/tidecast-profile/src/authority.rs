@@ -16,6 +16,11 @@ pub struct Authority {
 }
 
 impl Authority {
+    /// Its public key, however the file spells the certificate.
+    pub fn public_key(&self) -> &[u8] {
+        &self.roots.roots[0].subject_public_key_info
+    }
+
     /// It, as TLS wants it.
     pub fn roots(&self) -> Arc<RootCertStore> {
         self.roots.clone()

@@ -4,19 +4,24 @@
 mod authority;
 mod edge_address;
 mod network;
+mod outage;
 mod text;
 pub mod tls;
+pub mod units;
 mod version;
 
+use std::net::IpAddr;
 use std::path::{Path, PathBuf};
 use std::str::FromStr;
 use std::{fs, io};
 
+use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 
 pub use authority::Authority;
 pub use edge_address::{EdgeAddress, InvalidEdgeAddress};
 pub use network::{Attachment, Network};
+pub use outage::Outage;
 pub use text::decode_text;
 pub use version::Version;
 
@@ -24,15 +29,22 @@ pub use version::Version;
 pub const FLEET_SERVER_NAME: &str = "tidecast";
 
 /// A fleet's edges and authority. It is one TOML text, and holds no secret.
+///
+/// Fields that it does not know are skipped, since launchers of many ages are given the same profile.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
 pub struct ConsoleProfile {
     version: Version,
     /// Edges to try. Any one that is up will do. The first one's address family is tried first.
     pub edges: Vec<EdgeAddress>,
     authority: Authority,
+    /// The public addresses of the provider's customers. With none, the profile is for any address.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub prefixes: Vec<IpNet>,
     /// How this console reaches the network.
+    #[serde(deserialize_with = "network::leniently")]
     pub network: Network,
+    /// What a newcomer may take from its mirror in an outage, if not the default.
+    pub outage: Option<Outage>,
 }
 
 /// What is wrong with a profile's text, with the line where there is one.
@@ -53,7 +65,7 @@ pub struct LoadError {
 impl ConsoleProfile {
     /// The profile of a fleet.
     pub fn new(edges: Vec<EdgeAddress>, authority: Authority, network: Network) -> Self {
-        Self { version: Version, edges, authority, network }
+        Self { version: Version, edges, authority, prefixes: Vec::new(), network, outage: None }
     }
 
     /// Reads and checks a profile. For one that is not in a file, use [`str::parse`].
@@ -63,6 +75,17 @@ impl ConsoleProfile {
         };
         let profile = fs::read(&path).and_then(|bytes| decode_text(&bytes)).and_then(parse);
         profile.map_err(|cause| LoadError { path: path.as_ref().to_owned(), cause })
+    }
+
+    /// The length of the longest of its prefixes that holds a public address, or 0 if it has no prefixes.
+    pub fn match_length(&self, address: IpAddr) -> Option<u8> {
+        let holders = self.prefixes.iter().filter(|it| it.contains(&address.to_canonical()));
+        holders.map(IpNet::prefix_len).max().or(self.prefixes.is_empty().then_some(0))
+    }
+
+    /// The certificate that its edges are checked against, which tells its fleet from any other.
+    pub fn authority(&self) -> &Authority {
+        &self.authority
     }
 
     /// TLS that accepts only this fleet's edges.

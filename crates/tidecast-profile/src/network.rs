@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 
 /// What carries packets between edges and consoles.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -21,6 +21,25 @@ pub enum Network {
     Fabric(Attachment),
 }
 
+/// Reads it from a profile, where a later version may have added fields.
+pub(crate) fn leniently<'de, D: Deserializer<'de>>(from: D) -> Result<Network, D::Error> {
+    #[derive(Deserialize)]
+    #[serde(rename_all = "snake_case")]
+    enum Table {
+        Kernel(Kernel),
+        Fabric(Attachment),
+    }
+    #[derive(Deserialize)]
+    struct Kernel {
+        interface: Option<String>,
+        ttl: u8,
+    }
+    Ok(match Table::deserialize(from)? {
+        Table::Kernel(Kernel { interface, ttl }) => Network::Kernel { interface, ttl },
+        Table::Fabric(attachment) => Network::Fabric(attachment),
+    })
+}
+
 impl Default for Network {
     fn default() -> Self {
         Self::Kernel { interface: None, ttl: 32 }
@@ -29,7 +48,6 @@ impl Default for Network {
 
 /// Where a process plugs into the fabric.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
 pub struct Attachment {
     /// The loopback address of this machine's fabric node.
     pub node: SocketAddr,

@@ -27,7 +27,6 @@ mod revocations;
 mod role;
 mod tls;
 mod token;
-pub mod units;
 
 pub use archive::{ARCHIVE_SERVER_NAME, ArchiveAddress, ArchiveConfig, ArchiveKey};
 pub use certificate::{CERTIFICATE_LIFE, Certificate, EXPIRY_WARNING, Serial};
@@ -46,7 +45,7 @@ pub use relay_config::{RelayConfig, RelayIdentity};
 pub use revocations::{ForeignList, Revocations};
 pub use role::{Role, edge_server_name, role_of};
 pub use tidecast_profile::{
-    Authority, ConsoleProfile, EdgeAddress, FLEET_SERVER_NAME, Network, Version, decode_text,
+    Authority, ConsoleProfile, EdgeAddress, FLEET_SERVER_NAME, Network, Version, decode_text, units,
 };
 pub use tls::KeyAndCertificate;
 pub use token::{DEFAULT_AUDIENCE, TokenError, TokenIssuer, algorithm, verify_token};

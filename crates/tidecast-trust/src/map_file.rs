@@ -8,13 +8,13 @@ use std::path::Path;
 use serde::{Deserialize, Serialize};
 use tidecast_wire::ids::Name;
 use tidecast_wire::network_map::{
-    Description, Link, LinkIndex, MapError, NetworkMap, Part, Prefix, Relay, Repeater,
+    Description, Link, LinkIndex, MapError, NetworkMap, Part, Policy, Prefix, Relay, Repeater,
 };
 use tidecast_wire::relay::RelayKey;
 use toml::Spanned;
 
 use crate::provider::check_fastest_line;
-use crate::units::Rate;
+use crate::units::{Rate, Span};
 use crate::{Error, Version, parse_toml};
 
 #[derive(Serialize, Deserialize)]
@@ -24,6 +24,8 @@ struct MapFile {
     version: Version,
     slowest_line: Option<Spanned<Rate>>,
     fastest_line: Option<Spanned<Rate>>,
+    refuse_outsiders: Option<Spanned<bool>>,
+    outage_wait: Option<Spanned<Span>>,
     #[serde(default, rename = "link")]
     links: Vec<LinkTable>,
     #[serde(default, rename = "relay", skip_serializing_if = "Vec::is_empty")]
@@ -76,6 +78,7 @@ impl<'a> MapText<'a> {
         let Self { path, text, file } = self;
         let map = file.describe(lines_bps).and_then(NetworkMap::try_from);
         let map = map.and_then(|map| map.with_repeaters(file.repeaters()?));
+        let map = map.and_then(|map| map.with_policy(file.policy()));
         map.and_then(|map| map.with_relays(file.relays()?)).map_err(|MapError { part, cause }| {
             let line = 1 + text[..file.span_of(part).start].matches('\n').count();
             Error::invalid(path, format!("line {line}: {cause}"))
@@ -143,6 +146,8 @@ impl MapFile {
             version: Version,
             slowest_line: Some(unplaced(Rate(map.description().slowest_line_bps))),
             fastest_line: Some(unplaced(Rate(map.description().fastest_line_bps))),
+            refuse_outsiders: map.policy().refuses_outsiders.then(|| unplaced(true)),
+            outage_wait: map.policy().outage_wait.map(|wait| unplaced(Span(wait))),
             links: links.map(table).collect(),
             relays: relays.collect(),
         }
@@ -165,6 +170,13 @@ impl MapFile {
             fastest_line_bps: self.fastest_line.as_ref().map_or(lines_bps.1, |r| r.get_ref().0),
             links: links.collect::<Result<_, _>>()?,
         })
+    }
+
+    fn policy(&self) -> Policy {
+        Policy {
+            refuses_outsiders: self.refuse_outsiders.as_ref().is_some_and(|it| *it.get_ref()),
+            outage_wait: self.outage_wait.as_ref().map(|it| it.get_ref().0),
+        }
     }
 
     fn relays(&self) -> Result<Vec<Relay>, MapError> {
@@ -219,6 +231,8 @@ impl MapFile {
                 .or(self.fastest_line.as_ref())
                 .map_or(0..0, Spanned::span),
             Part::Links => 0..0,
+            Part::Outsiders => self.refuse_outsiders.as_ref().map_or(0..0, Spanned::span),
+            Part::OutageWait => self.outage_wait.as_ref().map_or(0..0, Spanned::span),
             Part::Relay(relay) => self.relays[relay].name.span(),
             Part::Repeater(place) => {
                 self.repeater_entries().nth(place).map_or(0..0, |it| it.1.span())

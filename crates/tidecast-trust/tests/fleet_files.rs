@@ -169,3 +169,19 @@ fn a_profile_can_come_as_text_however_it_was_saved() {
     let error = "version = 9".parse::<ConsoleProfile>().unwrap_err();
     assert!(error.to_string().contains("version 9"), "{error}");
 }
+
+#[test]
+fn a_profile_skips_fields_that_it_does_not_know_and_matches_by_its_longest_prefix() {
+    let (_scratch, fleet) = fleet();
+    let text = fs::read_to_string(fleet.console_profile_path()).unwrap();
+    assert!(!text.contains("prefixes") && !text.contains("outage"), "0.6 must read it: {text}");
+    let later = format!(
+        "prefixes = ['10.0.0.0/8', '10.1.0.0/16']\nlogo = 1\n{text}colour = 2\n[outage]\nrate = '1Mbit'\nmore = 3\n[other]"
+    );
+    let profile: tidecast_trust::ConsoleProfile = later.parse().unwrap();
+    let lengths = ["10.1.2.3", "::ffff:10.2.0.1", "11.0.0.1"]
+        .map(|it| profile.match_length(it.parse().unwrap()));
+    assert_eq!(lengths, [Some(16), Some(8), None]);
+    assert_eq!(profile.outage.map(|it| (it.wait.0.as_secs(), it.rate.0)), Some((30, 1_000_000)));
+    assert_eq!(fleet.console_profile().match_length([11, 0, 0, 1].into()), Some(0));
+}

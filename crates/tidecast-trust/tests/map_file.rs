@@ -121,3 +121,21 @@ fn the_limits_are_enforced() {
         assert!(parse(&text).unwrap_err().contains(cause), "{cause}");
     }
 }
+
+#[test]
+fn a_map_that_refuses_outsiders_serves_only_its_prefixes() {
+    let open = parse(&[LINES, LINKS].concat()).unwrap();
+    let policy = "refuse_outsiders = true\noutage_wait = \"2m\"\n";
+    let map = parse(&[LINES, policy, LINKS].concat()).unwrap();
+    let addresses = ["10.1.8.0", "::ffff:10.1.7.1", "2001:db8:1:8::1", "10.2.0.0", "2001:db8:2::1"];
+    let refused = |map: &NetworkMap| addresses.map(|it| map.refuses(it.parse().unwrap()));
+    assert_eq!((refused(&open), refused(&map)), ([false; 5], [false, false, false, true, true]));
+    assert_eq!(map.outage_wait().as_secs(), 120);
+    assert_ne!(map, open);
+    assert_eq!(parse(&spell_map(&map)), Ok(map));
+
+    let bare = parse(&[LINES, policy, "[[link]]\nname = \"all\"\nrate = \"1Gbit\""].concat());
+    assert!(bare.unwrap_err().contains("line 3: no link has a prefix"));
+    let hasty = parse(&[LINES, &policy.replace("2m", "1s"), LINKS].concat());
+    assert!(hasty.unwrap_err().contains("line 4: the wait"));
+}
