@@ -87,6 +87,8 @@ enum tidecast_status
     TIDECAST_STATUS_LOST = 109,
     // The name has come to stand for other bytes. A new download fetches those.
     TIDECAST_STATUS_REPLACED = 110,
+    // The console is outside the network that the fleet serves.
+    TIDECAST_STATUS_OUTSIDER = 111,
 };
 #ifndef __cplusplus
 #if __STDC_VERSION__ >= 202311L

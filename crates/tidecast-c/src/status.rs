@@ -73,6 +73,8 @@ pub enum Status {
     Lost = 109,
     /// The name has come to stand for other bytes. A new download fetches those.
     Replaced = 110,
+    /// The console is outside the network that the fleet serves.
+    Outsider = 111,
 }
 
 thread_local! {
@@ -152,6 +154,7 @@ impl From<Refusal> for Status {
             Refusal::Withdrawn => Self::Withdrawn,
             Refusal::Lost => Self::Lost,
             Refusal::Replaced => Self::Replaced,
+            Refusal::Outsider => Self::Outsider,
             _ => Self::Refused,
         }
     }

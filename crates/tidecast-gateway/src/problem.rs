@@ -104,7 +104,7 @@ impl Problem {
             Self::Refused(Refusal::Lost | Refusal::NoQuorum) | Self::Fleet(_) => {
                 StatusCode::BAD_GATEWAY
             }
-            Self::Refused(Refusal::Revoked) => StatusCode::FORBIDDEN,
+            Self::Refused(Refusal::Revoked | Refusal::Outsider) => StatusCode::FORBIDDEN,
             Self::Refused(reason) if reason.needs_another_token() => StatusCode::FORBIDDEN,
             Self::Refused(_)
             | Self::NoRoom

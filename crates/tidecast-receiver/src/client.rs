@@ -373,6 +373,11 @@ impl Client {
         self.download.hurry_all_wanted();
     }
 
+    /// Has it ask edges for what a [`Fallback`](crate::Fallback) must know, since it has a mirror.
+    pub fn keep_allowance(&mut self) {
+        self.download.keep_allowance();
+    }
+
     /// Tells edges that it only looks the title up, so that they count no download.
     pub fn only_look(&mut self) {
         self.download.only_look();

@@ -4,6 +4,7 @@
 //! and act on every [`Output`] and [`Command`]. It outlives its connections: with none, it stays on its channels
 //! for as long as its keys last.
 
+mod allowance;
 mod complaints;
 mod dispatch;
 mod key_pass;
@@ -119,6 +120,7 @@ pub struct DownloadState {
     /// Reports to whichever edge it shows its pass to.
     pass_reporter: Reporter,
     stall: StallTimer,
+    allowance_timer: Option<allowance::AllowanceTimer>,
     /// When its edge last said that it is congested, which is no reason to try another.
     congested_at: Time,
     /// What the application was last told of its wait, and when.
@@ -166,6 +168,7 @@ impl DownloadState {
             awake_since: now,
             counted_from: now,
             stall: StallTimer::new(now),
+            allowance_timer: None,
             congested_at: now,
             told: None,
             dropped_packets: 0,
@@ -402,6 +405,7 @@ impl DownloadState {
     pub fn run(&mut self, now: Time) -> Time {
         self.follow_token(now);
         self.check_on_edge(now);
+        self.ask_for_allowance(now);
         let last_run = std::mem::replace(&mut self.last_run, now);
         if now - last_run > 2 * LONGEST_SLEEP || !self.is_owed_data() {
             self.awake_since = now;

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use tidecast_wire::allowance::Allowance;
 use tidecast_wire::ids::ChannelId;
 use tidecast_wire::keys::ChannelKey;
 use tidecast_wire::product::Lineage;
@@ -51,6 +52,11 @@ pub enum Event {
     /// What the fleet says of a build whose index states no product. An install acts on it.
     #[doc(hidden)]
     Lineage(Lineage),
+    /// An edge has offered the title to a console that has a mirror. A [`Fallback`](crate::Fallback) acts on it.
+    #[doc(hidden)]
+    Offered,
+    /// An edge has said what that console may take from its mirror in an outage.
+    Allowance(Allowance),
     /// An edge sent what no correct edge would, so the console is moving to another.
     EdgeMisbehaved(String),
     /// The console changed its mind about its line or its gateway.

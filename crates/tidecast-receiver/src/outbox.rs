@@ -160,6 +160,10 @@ impl Outbox {
         self.hold(ToEdge::Draft(frame));
     }
 
+    pub fn ask_with_next(&mut self, request: Request) {
+        self.hold(ToEdge::Own(request));
+    }
+
     pub fn flush(&mut self) {
         self.flush_at = None;
         self.commands.extend(self.waiting.drain(..).map(Command::Send));

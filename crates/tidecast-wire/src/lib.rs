@@ -1,6 +1,7 @@
 //! What both ends of the Tidecast protocol share: blocks, proofs, keys, packets and messages.
 //! It has no I/O, clock or global randomness.
 
+pub mod allowance;
 pub mod block_set;
 pub mod catalogue;
 pub mod code;

@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use minicbor::{Decode, Encode};
 
+use crate::allowance::Allowance;
 use crate::catalogue::{MAX_CHANNELS, Plan};
 use crate::crowding::{LinkAdvice, PathReport, is_default};
 use crate::frame::Frame;
@@ -179,6 +180,9 @@ pub enum Request {
     /// Concerns relays.
     #[n(30)]
     Relay(#[n(0)] RelayRequest),
+    /// Asks what it may take from its mirror in an outage.
+    #[n(40)]
+    Allowance,
 }
 
 /// How a download is going. Counts are totals since it began, on any connection.
@@ -397,6 +401,9 @@ pub enum Notice {
     /// Concerns relays.
     #[n(30)]
     Relay(#[n(0)] RelayNotice),
+    /// Answers [`Request::Allowance`], unless the edge may be cut off.
+    #[n(40)]
+    Allowance(#[n(0)] Allowance),
 }
 
 /// When a title is released.

@@ -106,6 +106,10 @@ pub enum Refusal {
     #[error("the edges' clocks disagree about whether this console's token is good")]
     #[n(31)]
     ClocksDisagree,
+    /// The fleet serves only the addresses in its map, and the console has another.
+    #[error("this console is outside the network that the fleet serves")]
+    #[n(40)]
+    Outsider,
 }
 
 impl Refusal {
@@ -122,6 +126,9 @@ impl Refusal {
     /// Whether asking again with the same token, here or at another edge, is pointless.
     pub fn is_final(self) -> bool {
         self.needs_another_token()
-            || matches!(self, Self::Revoked | Self::Withdrawn | Self::Lost | Self::Replaced)
+            || matches!(
+                self,
+                Self::Revoked | Self::Withdrawn | Self::Lost | Self::Replaced | Self::Outsider
+            )
     }
 }

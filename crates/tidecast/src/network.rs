@@ -3,11 +3,11 @@
 use std::net::IpAddr;
 use std::path::{Path, PathBuf};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use clap::{Args, Subcommand};
 use tidecast_edge::admin::{self, Client, LinkStatus};
 use tidecast_trust::{MapText, read_text, spell_map};
-use tidecast_wire::network_map::NetworkMap;
+use tidecast_wire::network_map::{NetworkMap, Prefix};
 
 use crate::feed::Feed;
 use crate::map_changes::changes;
@@ -44,6 +44,14 @@ enum Command {
         /// A console's address, as the edges see it
         address: IpAddr,
     },
+    /// Print a profile for launchers that know several providers: console.toml, with the customers' prefixes
+    Profile {
+        #[command(flatten)]
+        fleet: FleetOption,
+        /// A prefix of customers' public addresses [default: those of the map]. Name them all if edges see private ones
+        #[arg(long, value_name = "PREFIX")]
+        prefix: Vec<Prefix>,
+    },
     /// Print the map that is in effect, in the form that `set` reads
     Show {
         #[command(flatten)]
@@ -57,14 +65,36 @@ impl Network {
             Command::Show { fleet } => {
                 say!("{}", spell_map(fleet.client()?.network()?.as_ref()).trim_end())?
             }
+            Command::Profile { fleet, prefix } => print_profile(&fleet, prefix)?,
             Command::Feed(feed) => feed.run()?,
             Command::Find { fleet, address } => {
-                fleet.client()?.links_of(address)?.iter().try_for_each(|link| say!("{link}"))?
+                let client = fleet.client()?;
+                ensure!(
+                    !client.network()?.refuses(address),
+                    "{address} is refused, as no prefix of the map holds it"
+                );
+                client.links_of(address)?.iter().try_for_each(|link| say!("{link}"))?
             }
             Command::Set { fleet, file, dry_run } => set(&fleet, &file, dry_run)?,
         }
         Ok(())
     }
+}
+
+fn print_profile(fleet: &FleetOption, mut prefixes: Vec<Prefix>) -> Result<()> {
+    if prefixes.is_empty() {
+        let map = fleet.client()?.network()?;
+        prefixes.extend(map.description().links.iter().flat_map(|link| &link.prefixes));
+        // Such a prefix only names the link for addresses that no other holds.
+        prefixes.retain(|prefix| prefix.prefix_len() > 0);
+        ensure!(
+            !prefixes.is_empty(),
+            "the map names no customers' prefixes, so give them with --prefix"
+        );
+    }
+    let mut profile = fleet.open()?.console_profile();
+    (profile.prefixes, profile.outage) = (Prefix::aggregate(&prefixes), Some(Default::default()));
+    Ok(say!("{}", toml::to_string_pretty(&profile)?.trim_end())?)
 }
 
 fn set(fleet: &FleetOption, file: &Path, dry_run: bool) -> Result<()> {

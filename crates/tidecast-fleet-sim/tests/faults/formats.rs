@@ -2,7 +2,7 @@
 
 use tidecast_fleet::{Format, Genesis, Members, OldFormat};
 use tidecast_wire::catalogue::Title;
-use tidecast_wire::network_map::{Description, Link, NetworkMap};
+use tidecast_wire::network_map::{Description, Link, NetworkMap, OUTAGE_WAITS, Policy};
 use tidecast_wire::studio::Studio;
 use tidecast_wire::time::Time;
 
@@ -256,4 +256,16 @@ fn a_map_that_version_0_6_could_not_hold_waits_for_the_last_edge() {
     assert!(matches!(fleet.edit(0, map_of(16_385)), Err(Error::OldFormat(_))));
     upgrade(&mut fleet, [2]);
     fleet.confirm(map_of(16_385));
+}
+
+#[test]
+fn a_map_with_a_policy_waits_for_the_last_edge() {
+    let Edit::SetNetwork(map) = map_of(2) else { unreachable!() };
+    let policy = Policy { outage_wait: Some(*OUTAGE_WAITS.end()), ..Policy::default() };
+    let edit = Edit::SetNetwork(NetworkMap::clone(&map).with_policy(policy).unwrap().into());
+    let mut fleet = old_fleet(3);
+    upgrade(&mut fleet, [0, 1]);
+    assert!(matches!(fleet.edit(0, edit.clone()), Err(Error::OldFormat(_))));
+    upgrade(&mut fleet, [2]);
+    fleet.confirm(edit);
 }

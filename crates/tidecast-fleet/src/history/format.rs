@@ -5,7 +5,7 @@
 //! field must also be left out of the encoding while it has its default, since an earlier build stops at it.
 
 use tidecast_wire::catalogue::Title;
-use tidecast_wire::network_map::NetworkMap;
+use tidecast_wire::network_map::{NetworkMap, Policy};
 
 use super::command::{Command, Intent};
 use super::edit::Edit;
@@ -39,12 +39,12 @@ impl Edit {
     }
 }
 
-/// Version 0.6 has lower limits, in which a repeater counts as two prefixes.
+/// Version 0.6 knows no policy. It has lower limits, in which a repeater counts as two prefixes.
 fn format_of_map(map: &NetworkMap) -> Format {
     let fits = map.indices().len() <= 16_384
         && map.relays().len() <= 2048
         && map.prefixes() + 2 * map.repeaters().len() <= 131_072;
-    if fits { Format::V0_6 } else { Format::V0_7 }
+    if fits && map.policy() == Policy::default() { Format::V0_6 } else { Format::V0_7 }
 }
 
 fn format_of_title(title: &Title) -> Format {

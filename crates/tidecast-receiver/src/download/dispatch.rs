@@ -10,6 +10,7 @@ use tidecast_wire::time::Time;
 
 use crate::blocks::Source;
 use crate::edge_fault::{EdgeFault, check_channel_status};
+use crate::event::Event;
 use crate::outbox::Outbox;
 use crate::transfer::Transfer;
 
@@ -40,6 +41,7 @@ pub(super) fn dispatch(
             transfer.fetches.sources.ask_again();
             transfer.hurry();
         }
+        Message::Own(Notice::Allowance(allowance)) => outbox.event(Event::Allowance(allowance)),
         Message::Own(Notice::Unavailable(block)) => {
             transfer.fetches.unavailable(now, block, &transfer.ledger);
         }

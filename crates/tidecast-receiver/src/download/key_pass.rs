@@ -97,6 +97,9 @@ impl DownloadState {
         {
             said.send(Request::Relay(question.clone()));
         }
+        if self.allowance_timer.is_some() && !self.finished {
+            said.send(Request::Allowance);
+        }
         // While it has a connection, its bytes are left for that to count.
         let earlier = match self.outbox.connected && !self.finished {
             true => said.reported,

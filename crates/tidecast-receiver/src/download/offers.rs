@@ -16,6 +16,7 @@ use crate::outbox::{Command, Output};
 impl DownloadState {
     pub(super) fn offered(&mut self, now: Time, offer: Box<Offer>) -> Result<(), EdgeFault> {
         check_offer(&offer)?;
+        self.note_offer();
         match &mut self.transfer {
             None if self.offer.is_none() => {
                 if let Some(lineage) = offer.lineage.clone() {

@@ -247,6 +247,14 @@ impl Attachment {
         self.fair_rate_bps
     }
 
+    /// What it could take on the tightest of its links, if every console took its own copy.
+    pub fn even_share_bps(&self) -> u64 {
+        self.hops
+            .iter()
+            .map(|hop| self.table.state(hop.link).even_share_bps())
+            .fold(u64::MAX, u64::min)
+    }
+
     /// The most that it is expected to take from a relay.
     pub fn relayed_demand_bps(&self) -> u64 {
         2 * self.counted.0.line_bps

@@ -194,6 +194,12 @@ impl LinkState {
         even_bps.max(demand_bps.min(self.unicast_bps.saturating_sub(rest.demand_bps)))
     }
 
+    /// An even share of its room for each console below it, on any edge.
+    pub fn even_share_bps(&self) -> u64 {
+        let others: u32 = self.others.values().map(|(_, usage)| usage.consoles).sum();
+        self.room_bps.unwrap_or(self.supply.rate_bps) / u64::from(self.own.consoles + others).max(1)
+    }
+
     pub fn has_room_for_handshake(&self, now: Time) -> bool {
         self.handshakes.free_at() <= if self.is_jammed() { now } else { now + BURST }
     }

@@ -52,6 +52,23 @@ pub(super) fn standing<'a>(
     if title.withdrawn { Err(Refusal::Withdrawn) } else { Ok(title) }
 }
 
+/// Whether the map lets this console be served at its address. Relays and publishers may be anywhere.
+pub(super) fn inside(
+    moment: Moment<'_>,
+    identity: &Identity,
+    address: IpAddr,
+) -> Result<(), Refusal> {
+    let map = moment.catalogue.network.as_ref();
+    if identity.is_early() || !map.is_some_and(|map| map.refuses(address)) {
+        Ok(())
+    } else if moment.catalogue.revoked.contains(&identity.console) {
+        // An outsider would turn to its mirror.
+        Err(Refusal::Revoked)
+    } else {
+        Err(Refusal::Outsider)
+    }
+}
+
 /// Whether a title's release time has come, by the fleet's wall clock in seconds since 1970.
 /// A relay or a publisher need not wait for it.
 pub(super) fn released(title: &Title, identity: &Identity, wall_clock: u64) -> Result<(), Refusal> {

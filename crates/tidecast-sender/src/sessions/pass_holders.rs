@@ -19,7 +19,7 @@ use tidecast_wire::time::{FleetTime, Time};
 use tidecast_wire::title_id::TitleId;
 use tidecast_wire::token::token_mark;
 
-use super::admission::{afford_handshake, released, standing};
+use super::admission::{afford_handshake, inside, released, standing};
 use super::connections::{Connections, Tell};
 use super::identity::Identity;
 use super::keyring::{Keyrings, keyring};
@@ -101,6 +101,7 @@ impl<'a> Call<'a> {
     fn title_for(&self, identity: &Identity) -> Result<&'a Arc<Title>, Refusal> {
         let Context { moment, fleet_view, time, .. } = self.context;
         let title = standing(moment, fleet_view, identity)?;
+        inside(moment, identity, self.from)?;
         if title_mark(title) != self.request.terms.title {
             return Err(Refusal::Replaced);
         }
@@ -224,6 +225,7 @@ impl PassHolders {
             messages.bytes = told.bytes;
             // Nothing else closes a holder's circuit breaker.
             session.send_channel_status(context.moment, &mut |status| messages.add(&status));
+            session.give_allowance(&mut |allowance| messages.add(&allowance));
         }
         visit.stage = match visit.stage {
             Stage::Running(session) if session.is_complete() => {

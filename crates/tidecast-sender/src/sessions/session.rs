@@ -1,5 +1,6 @@
 //! One admitted console: its requests, and the limits on them.
 
+mod allowance;
 mod outcome;
 mod passes;
 mod requests;
@@ -22,7 +23,7 @@ use tidecast_wire::relay::RelayNotice;
 use tidecast_wire::time::{Time, TimeOfDay};
 use twox_hash::XxHash3_64;
 
-use super::admission::{edges, keeps_members, released, standing};
+use super::admission::{edges, inside, keeps_members, released, standing};
 use super::connections::Tell;
 use super::fetches::Fetches;
 use super::grants::Grants;
@@ -49,6 +50,8 @@ pub(super) struct Session {
     release_at: Option<u64>,
     place: Arc<Place>,
     address: IpAddr,
+    /// The digest of a map that refuses outsiders, and the address that was last found inside it.
+    inside: Option<(u32, IpAddr)>,
     home: Branch,
     lot: u32,
     claim: Claim,
@@ -70,6 +73,7 @@ pub(super) struct Session {
     was_told_of_jam: bool,
     told_advice: LinkAdvice,
     is_edge_short: bool,
+    is_owed_allowance: bool,
     /// When it was invited to another edge.
     invited: Option<Time>,
     joins: Pacer,
@@ -137,6 +141,7 @@ impl Session {
             release_at: None,
             place,
             address,
+            inside: None,
             stack,
             fetches: Fetches::new(title.copy(), lines.slowest_line_bps),
             progress,
@@ -151,6 +156,7 @@ impl Session {
             is_edge_short: is_edge_short(fleet_view, shared),
             was_told_of_jam: false,
             told_advice: LinkAdvice::default(),
+            is_owed_allowance: false,
             invited: None,
             joins: Pacer::default(),
             pass: None,
@@ -206,6 +212,13 @@ impl Session {
         let time = context.time;
         let title = standing(context.moment, context.fleet_view, &self.identity)?;
         self.identity.check(context.moment.catalogue, time)?;
+        let map = context.moment.catalogue.network.as_ref();
+        let place =
+            map.filter(|it| it.policy().refuses_outsiders).map(|it| (it.digest(), self.address));
+        if place != self.inside {
+            inside(context.moment, &self.identity, self.address)?;
+            self.inside = place;
+        }
         // The fleet has lost the publish that was offered. A new hello gets what the name stands for now.
         if title.id() != self.grants.title().id() {
             return Err(Refusal::Filling);

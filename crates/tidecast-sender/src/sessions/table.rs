@@ -328,6 +328,8 @@ impl SessionTable {
             {
                 Err(Refusal::NoQuorum)
             }
+            // It can't count the other edges' consoles, nor know who is revoked.
+            (Some(Entry::Admitted(_)), Message::Own(Request::Allowance)) if is_stale => Ok(()),
             // It gives no ticket, as it sends no block.
             (Some(Entry::Admitted(session)), Message::Own(Request::Relay(_))) if is_stale => {
                 session.owe_tickets();
@@ -380,6 +382,8 @@ impl SessionTable {
             // Another edge can probably serve at once.
             Refusal::Draining | Refusal::Filling | Refusal::NoQuorum => 20..300,
             Refusal::UnknownTitle | Refusal::NotReleased | Refusal::TokenNotYetValid => 500..2500,
+            // A console of 0.6 does not know that this is final.
+            Refusal::Outsider => 30_000..60_000,
             _ => 2000..6000,
         };
         match self.entries.get_mut(session_id) {

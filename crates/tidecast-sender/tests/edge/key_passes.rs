@@ -21,6 +21,7 @@ use tidecast_wire::time::FleetTime;
 use tidecast_wire::token::{Claims, PublicKey, TokenKey, TokenKeys};
 
 use crate::holder::{Answered, Holder, deliver};
+use crate::outages::strict_map;
 use crate::test_shard::TestShard;
 use crate::{LAYERS, LINE_BPS, room_for};
 
@@ -120,6 +121,26 @@ fn each_key_comes_with_the_status_though_nothing_has_changed() {
     for sequence in [3, 4] {
         assert_eq!(orphan.show(), Some(sequence));
         assert!(orphan.told_open().is_some());
+    }
+}
+
+#[test]
+fn a_pass_serves_no_outsider() {
+    let mut orphan = Orphan::new(None);
+    orphan.shard.edge.catalogue.network = strict_map(LINE_BPS);
+    assert!(orphan.is_served_at(0));
+    orphan.holder.address = ELSEWHERE;
+    assert!(!orphan.is_served_at(0));
+}
+
+#[test]
+fn an_allowance_comes_with_the_keys_of_a_holder_that_asks() {
+    for asks in [false, true] {
+        let Orphan { mut shard, mut holder, .. } = Orphan::new(None);
+        let said = Vec::from_iter(asks.then_some(Request::Allowance));
+        let told = holder.show(&mut shard, Errand::NextKey(2), &said).unwrap();
+        let is_given = told.notices.iter().any(|it| matches!(it, Notice::Allowance(_)));
+        assert_eq!((is_given, told.keys), (asks, vec![3]));
     }
 }
 

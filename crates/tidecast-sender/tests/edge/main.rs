@@ -12,6 +12,7 @@ mod key_slots;
 mod links;
 mod lost_tail;
 mod out_of_cpu;
+mod outages;
 mod pacing;
 mod reach;
 mod recorder;

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidecast_sender::{Connections, Limits, SessionId, SessionTable};
+use tidecast_wire::allowance::Allowance;
 use tidecast_wire::catalogue::{Branch, Catalogue, Title};
 use tidecast_wire::frame::Frame;
 use tidecast_wire::grace::GraceProof;
@@ -39,6 +40,7 @@ pub enum Told {
     Unavailable,
     TokenExpiring,
     RenewalRefused(Refusal),
+    Allowance(Allowance),
 }
 
 #[derive(Default)]
@@ -92,6 +94,7 @@ impl Connections for Transcript {
             Message::Own(Notice::Refused { reason, .. }) => Told::Refused(*reason),
             Message::Own(Notice::JoinRefused { .. }) => Told::JoinRefused,
             Message::Own(Notice::RenewalRefused { reason, .. }) => Told::RenewalRefused(*reason),
+            Message::Own(Notice::Allowance(allowance)) => Told::Allowance(*allowance),
             Message::Own(Notice::TokenExpiring(_)) => Told::TokenExpiring,
             Message::Draft(Frame::Key(key)) => Told::Key(key.sequence),
             Message::Own(Notice::Unavailable(_)) => Told::Unavailable,

@@ -11,7 +11,7 @@ use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
 use super::encoding::to_vec;
-use super::{Description, Link, LinkIndex, MapHash, NetworkMap, Relay, Repeater};
+use super::{Description, Link, LinkIndex, MapHash, NetworkMap, Policy, Relay, Repeater};
 use crate::relay::RelayKey;
 
 /// What turns one map into another. It fits no other map than its base.
@@ -40,6 +40,9 @@ struct LinkSteps {
     links: Vec<Step<NewLink>>,
     #[n(3)]
     repeaters: Vec<Step<Repeater>>,
+    /// It is left out if it is the default.
+    #[n(4)]
+    policy: Option<Policy>,
 }
 
 #[derive(Encode, Decode)]
@@ -78,6 +81,7 @@ struct Draft {
     description: Description,
     relays: Vec<Relay>,
     repeaters: Vec<Repeater>,
+    policy: Policy,
 }
 
 impl MapChange {
@@ -120,6 +124,7 @@ impl MapChange {
             fastest_line_bps: new.description().fastest_line_bps,
             links: joined(new.indices().map(link)),
             repeaters: joined(new.repeaters.iter().map(repeater)),
+            policy: Some(new.policy).filter(|it| *it != Policy::default()),
         };
         let relays = RelaySteps {
             relays: joined(new.relays().iter().map(relay)),
@@ -178,19 +183,24 @@ impl NetworkMap {
             description,
             relays: self.relays().to_vec(),
             repeaters: self.repeaters.clone(),
+            policy: self.policy,
         };
         for change in changes.into_iter().filter(|it| it.result != it.base) {
             draft = (change.base == hash).then(|| draft.after(change))??;
             hash = change.result;
         }
         let map = Self::try_from(draft.description).ok()?.with_repeaters(draft.repeaters).ok()?;
-        map.with_relays(draft.relays).ok().filter(|map| map.hash() == hash)
+        map.with_relays(draft.relays)
+            .ok()?
+            .with_policy(draft.policy)
+            .ok()
+            .filter(|map| map.hash() == hash)
     }
 }
 
 impl Draft {
     fn after(self, change: &MapChange) -> Option<Self> {
-        let LinkSteps { slowest_line_bps, fastest_line_bps, mut links, repeaters } =
+        let LinkSteps { slowest_line_bps, fastest_line_bps, mut links, repeaters, policy } =
             minicbor::decode(&change.links).ok()?;
         let RelaySteps { relays, .. } = minicbor::decode(&change.relays).ok()?;
         let mut old = self.description.links;
@@ -225,6 +235,7 @@ impl Draft {
             description: Description { slowest_line_bps, fastest_line_bps, links },
             relays: follow_steps(self.relays, relays, |relay| follow(&mut relay.link))?,
             repeaters: follow_steps(self.repeaters, repeaters, |(link, _)| follow(link))?,
+            policy: policy.unwrap_or_default(),
         })
     }
 }
@@ -313,7 +324,10 @@ mod tests {
         let fastest_line_bps = 1 + u64::from(seldom());
         let map =
             NetworkMap::try_from(Description { slowest_line_bps: 1, fastest_line_bps, links });
-        map.unwrap().with_relays(relays).unwrap().with_repeaters(repeaters).unwrap()
+        let outage_wait = (seldom() > 0).then_some(std::time::Duration::from_secs(60));
+        let policy = Policy { refuses_outsiders: seldom() > 0, outage_wait };
+        let map = map.unwrap().with_relays(relays).unwrap().with_repeaters(repeaters).unwrap();
+        map.with_policy(policy).unwrap()
     }
 
     #[test]
@@ -323,6 +337,7 @@ mod tests {
         let changes = Vec::from_iter(maps.windows(2).map(|it| MapChange::between(&it[0], &it[1])));
         for (pair, change) in maps.windows(2).zip(&changes) {
             let made = pair[0].after([change, &change.repeated()]).unwrap();
+            assert_eq!(NetworkMap::try_from(Bytes::from(made.clone())).as_ref(), Ok(&pair[1]));
             assert_eq!(Bytes::from(made), Bytes::from(pair[1].clone()));
             assert_eq!(pair[0].with_relays_limited_by(&pair[1]), pair[0].with_bans_of(change));
             assert_eq!(pair[1].after([change]), None, "it fits only its base");

@@ -6,6 +6,7 @@
 //!
 //! That is version 1. A map with relays is an array of the number 2, its links as a byte string of
 //! version 1, and its relays. A map with repeaters is the same with the number 3, and then those.
+//! One with a [`Policy`] has the number 4, and that last.
 
 use std::net::IpAddr;
 
@@ -14,11 +15,14 @@ use minicbor::bytes::{ByteSlice, ByteVec};
 use minicbor::encode::{self, Write};
 use minicbor::{Decode, Decoder, Encode, Encoder};
 
-use super::{Description, LOWER_EFFORT_DSCP, Link, MapHash, NetworkMap, Prefix, Relay, Repeater};
+use super::{
+    Description, LOWER_EFFORT_DSCP, Link, MapHash, NetworkMap, Policy, Prefix, Relay, Repeater,
+};
 
 const VERSION: u8 = 1;
 const WITH_RELAYS: u8 = 2;
 const WITH_REPEATERS: u8 = 3;
+const WITH_POLICY: u8 = 4;
 
 /// What a link does with channels: `false` or `true` for whether it forwards them, or else the code
 /// point of the lower-effort class in which it does.
@@ -106,16 +110,18 @@ pub(super) fn hasher(description: &Description) -> blake3::Hasher {
     hasher
 }
 
-/// A map's digest, which leaves out its relays, and its hash. The `hasher` has taken in its links.
+/// A map's digest, which leaves out its relays and its policy, and its hash. The `hasher` has taken in its links.
 pub(super) fn hashes(
     mut hasher: blake3::Hasher,
     relays: &[Relay],
     repeaters: &[Repeater],
+    policy: Policy,
 ) -> (u32, MapHash) {
     repeaters.iter().for_each(|repeater| _ = hasher.update(&to_vec(repeater)));
     let links = hasher.finalize();
     let [a, b, c, d, ..] = *links.as_bytes();
-    let all = blake3::keyed_hash(links.as_bytes(), &to_vec(relays));
+    let rest = if policy == Policy::default() { to_vec(relays) } else { to_vec((policy, relays)) };
+    let all = blake3::keyed_hash(links.as_bytes(), &rest);
     (u32::from_le_bytes([a, b, c, d]), MapHash(all.into()))
 }
 
@@ -137,6 +143,9 @@ impl From<NetworkMap> for Bytes {
     fn from(map: NetworkMap) -> Self {
         let links = encode(map.description());
         let encoded = match (map.relays(), &map.repeaters[..]) {
+            (relays, repeaters) if map.policy != Policy::default() => {
+                minicbor::to_vec((WITH_POLICY, ByteVec::from(links), relays, repeaters, map.policy))
+            }
             ([], []) => Ok(links),
             (relays, []) => minicbor::to_vec((WITH_RELAYS, ByteVec::from(links), relays)),
             (relays, repeaters) => {
@@ -147,25 +156,43 @@ impl From<NetworkMap> for Bytes {
     }
 }
 
+/// A map of any version, with its links still in version 1.
+#[derive(Default)]
+struct Sections<'a> {
+    links: &'a [u8],
+    relays: Vec<Relay>,
+    repeaters: Vec<Repeater>,
+    policy: Policy,
+}
+
+impl<'a> Sections<'a> {
+    fn of(bytes: &'a [u8]) -> Result<Self, minicbor::decode::Error> {
+        let mut from = Decoder::new(bytes);
+        from.array()?;
+        let version = from.u8()?;
+        if !(WITH_RELAYS..=WITH_POLICY).contains(&version) {
+            return Ok(Self { links: bytes, ..Self::default() });
+        }
+        Ok(Self {
+            links: from.bytes()?,
+            relays: from.decode()?,
+            repeaters: if version >= WITH_REPEATERS { from.decode()? } else { Vec::new() },
+            policy: if version >= WITH_POLICY { from.decode()? } else { Policy::default() },
+        })
+    }
+}
+
 impl TryFrom<Bytes> for NetworkMap {
     type Error = String;
 
     fn try_from(bytes: Bytes) -> Result<Self, String> {
-        let (links, relays, repeaters) =
-            match minicbor::decode::<(u8, &ByteSlice, Vec<Relay>)>(&bytes) {
-                Ok((WITH_RELAYS, links, relays)) => (&links[..], relays, Vec::new()),
-                _ => match minicbor::decode::<(u8, &ByteSlice, _, _)>(&bytes) {
-                    Ok((WITH_REPEATERS, links, relays, repeaters)) => {
-                        (&links[..], relays, repeaters)
-                    }
-                    _ => (&bytes[..], Vec::new(), Vec::new()),
-                },
-            };
-        let description =
-            decode(links).ok_or("the network map is not a map of version 1, 2 or 3")?;
-        Self::try_from(description)
+        let unknown = "the network map is not a map of version 1, 2, 3 or 4";
+        let Sections { links, relays, repeaters, policy } =
+            Sections::of(&bytes).map_err(|_| unknown)?;
+        Self::try_from(decode(links).ok_or(unknown)?)
             .and_then(|map| map.with_relays(relays))
             .and_then(|map| map.with_repeaters(repeaters))
+            .and_then(|map| map.with_policy(policy))
             .map_err(|error| error.cause)
     }
 }

@@ -6,6 +6,7 @@
 mod change;
 mod encoding;
 mod feed;
+mod policy;
 mod prefix_table;
 mod relays;
 mod repeaters;
@@ -23,6 +24,7 @@ pub use self::change::MapChange;
 pub use self::feed::{
     AddressLines, AddressTable, Addresses, Conflict, Feed, MAX_FED_PREFIXES, MAX_TABLE_BYTES,
 };
+pub use self::policy::{OUTAGE_WAITS, Policy};
 use self::prefix_table::{PrefixTable, Unsorted, check_prefix};
 use self::relays::Relays;
 pub use self::relays::{MAX_RELAYS, Relay};
@@ -54,6 +56,7 @@ pub struct NetworkMap {
     relays: Relays,
     /// In order.
     repeaters: Vec<Repeater>,
+    policy: Policy,
     digest: u32,
     hash: MapHash,
 }
@@ -129,6 +132,10 @@ pub enum Part {
     Relay(usize),
     /// A repeater.
     Repeater(usize),
+    /// That it refuses outsiders.
+    Outsiders,
+    /// The wait in an outage.
+    OutageWait,
 }
 
 impl NetworkMap {
@@ -242,12 +249,12 @@ impl NetworkMap {
         }
         let (hasher, by_prefix) = (encoding::hasher(&description), self.tree.by_prefix.clone());
         let tree = Tree { description, hasher, by_prefix, ..*self.tree };
-        Some(Self::of(tree.into(), self.relays.clone(), self.repeaters.clone()))
+        Some(Self::of(tree.into(), self.relays.clone(), self.repeaters.clone(), self.policy))
     }
 
-    fn of(tree: Arc<Tree>, relays: Relays, repeaters: Vec<Repeater>) -> Self {
-        let (digest, hash) = encoding::hashes(tree.hasher.clone(), &relays.all, &repeaters);
-        Self { tree, relays, repeaters, digest, hash }
+    fn of(tree: Arc<Tree>, relays: Relays, repeaters: Vec<Repeater>, policy: Policy) -> Self {
+        let (digest, hash) = encoding::hashes(tree.hasher.clone(), &relays.all, &repeaters, policy);
+        Self { tree, relays, repeaters, policy, digest, hash }
     }
 
     /// The length of the longest prefix that holds an address, and its link. The root has every address.
@@ -267,7 +274,8 @@ impl Eq for NetworkMap {}
 impl fmt::Debug for NetworkMap {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let mut fields = f.debug_tuple("NetworkMap");
-        fields.field(self.description()).field(&self.relays()).field(&self.repeaters).finish()
+        fields.field(self.description()).field(&self.relays()).field(&self.repeaters);
+        fields.field(&self.policy).finish()
     }
 }
 
@@ -295,7 +303,7 @@ impl TryFrom<Description> for NetworkMap {
             root,
             by_prefix,
         };
-        Ok(Self::of(tree.into(), Relays::default(), Vec::new()))
+        Ok(Self::of(tree.into(), Relays::default(), Vec::new(), Policy::default()))
     }
 }
 

@@ -112,7 +112,7 @@ impl NetworkMap {
             };
             return fault(Part::Relay(place), cause);
         }
-        Ok(Self::of(self.tree, Relays { all, ..relays }, self.repeaters))
+        Ok(Self::of(self.tree, Relays { all, ..relays }, self.repeaters, self.policy))
     }
 
     /// Its relays.

@@ -32,7 +32,7 @@ impl NetworkMap {
         }
         repeaters.sort();
         repeaters.dedup();
-        Ok(Self::of(self.tree, self.relays, repeaters))
+        Ok(Self::of(self.tree, self.relays, repeaters, self.policy))
     }
 
     /// Its repeaters, in order of their links.

@@ -73,6 +73,13 @@ impl Session {
             Message::Own(Request::Allow(bps)) => self
                 .fetches
                 .allow(now, bps.min(fleet_view.links.map.description().fastest_line_bps)),
+            Message::Own(Request::Allowance) => {
+                self.is_owed_allowance = true;
+                // In the answer to a pass, keys come first.
+                if !self.is_visit() {
+                    self.give_allowance(tell);
+                }
+            }
             Message::Own(Request::CancelFetches) => self.fetches.cancel(),
             // A console that is stalled may need the block that no edge has.
             Message::Own(Request::Stalled(_))

@@ -10,7 +10,7 @@ use crate::base::blocks::Blocks;
 use crate::base::moment::Moment;
 use crate::base::places::Place;
 use crate::links::DownloadId;
-use crate::sessions::admission::{in_service, released, standing};
+use crate::sessions::admission::{in_service, inside, released, standing};
 use crate::sessions::connections::{Connections, SessionId};
 use crate::sessions::identity::Identity;
 use crate::sessions::key_slots::lead_of;
@@ -27,6 +27,7 @@ impl SessionTable {
         blocks: &mut dyn Blocks,
         connections: &mut dyn Connections,
     ) -> Result<(), Refusal> {
+        inside(moment, &identity, address_of(session_id, connections))?;
         let shared = &*self.shared;
         let room = (&shared.stats.connections, shared.most_connections());
         match self.title_for(moment, &identity, blocks, connections) {
@@ -62,6 +63,7 @@ impl SessionTable {
     ) -> Result<(), Refusal> {
         let Some(Entry::Waiting(waiter, _)) = &self.entries[session_id] else { return Ok(()) };
         in_service(moment, &self.fleet_view, connections)?;
+        inside(moment, &waiter.identity, address_of(session_id, connections))?;
         let title = self.title_for(moment, &waiter.identity, blocks, connections)?;
         if let Some(Entry::Waiting(waiter, _)) = self.entries[session_id].take() {
             let (identity, place) = waiter.end(&self.shared);
