@@ -13,9 +13,26 @@ use crate::{Progress, Tokens};
 #[derive(Clone, Default)]
 pub struct Control(Arc<Mutex<Shared>>);
 
+/// Where a download takes its bytes from.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Origin {
+    /// The edges of its profile.
+    #[default]
+    Fleet,
+    /// Its [`Mirror`](crate::Mirror). It hears nothing from edges meanwhile.
+    Mirror {
+        /// A limit besides the application's, in bits a second. With 0 it makes no request.
+        cap_bps: Option<u64>,
+    },
+}
+
 #[derive(Default)]
 struct Shared {
     wishes: Wishes,
+    /// The download's only origin, if it does not have both.
+    only_origin: Option<Origin>,
+    /// What had come when it last turned from one to the other.
+    before_turn: Progress,
     tokens: Tokens,
     progress: Progress,
     waiting_for_sink: bool,
@@ -30,6 +47,7 @@ pub(crate) struct Wishes {
     pub cancelled: bool,
     pub cap_bps: Option<u64>,
     pub priority: i32,
+    pub origin: Origin,
     pub only_wanted: bool,
     pub wanted: Arc<Vec<Range<u64>>>,
     /// Blocks that the sink has dropped since the download last looked.
@@ -60,6 +78,17 @@ impl Control {
     /// Limits multicast and unicast together, in bits a second of whole IP packets.
     pub fn set_cap(&self, cap_bps: Option<u64>) {
         self.change(|wishes| wishes.cap_bps = cap_bps);
+    }
+
+    /// Has the download go on from its fleet or its mirror, with all that it has. It stays where it is if it lacks the
+    /// other, or if that is a mirror which may not name the build.
+    pub fn turn_to(&self, origin: Origin) {
+        self.change(|wishes| wishes.origin = origin);
+    }
+
+    /// Where the download takes its bytes from, or is about to.
+    pub fn origin(&self) -> Origin {
+        self.shared().origin()
     }
 
     /// Replaces the token, without interrupting the download. Call it at any time before the old one
@@ -126,6 +155,16 @@ impl Control {
         self.shared().tokens = tokens;
     }
 
+    pub(crate) fn set_only_origin(&self, origin: Option<Origin>) {
+        self.shared().only_origin = origin;
+    }
+
+    /// Keeps the counts so far, since the next origin's begin at zero.
+    pub(crate) fn note_turn(&self) {
+        let mut shared = self.shared();
+        shared.before_turn = shared.progress;
+    }
+
     pub(crate) fn set_decoding(&self, decoding: bool) {
         self.shared().decoding = decoding;
     }
@@ -147,12 +186,12 @@ impl Control {
         let mut shared = self.shared();
         // A sink that is opened again has a new client, which knows nothing until then.
         if progress.total_bytes > 0 {
-            shared.progress = progress;
+            shared.progress = progress.after(shared.before_turn);
         }
         shared.waiting_for_sink = waiting_for_sink;
         let forgotten = std::mem::take(&mut shared.wishes.forgotten);
         let cancelled = shared.wishes.cancelled || halt::is_on();
-        Wishes { forgotten, cancelled, ..shared.wishes.clone() }
+        Wishes { forgotten, cancelled, origin: shared.origin(), ..shared.wishes.clone() }
     }
 
     fn change(&self, change: impl FnOnce(&mut Wishes)) {
@@ -163,5 +202,16 @@ impl Control {
 
     fn shared(&self) -> MutexGuard<'_, Shared> {
         crate::lock(&self.0)
+    }
+}
+
+impl Shared {
+    fn origin(&self) -> Origin {
+        match (self.only_origin, self.wishes.origin) {
+            (None, wished) | (Some(Origin::Mirror { .. }), wished @ Origin::Mirror { .. }) => {
+                wished
+            }
+            (Some(only), _) => only,
+        }
     }
 }

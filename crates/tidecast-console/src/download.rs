@@ -15,13 +15,14 @@ use tidecast_wire::message::ALPN;
 use crate::application::{Application, Jobs};
 use crate::driver::{Driver, Observer, WAS_TUNNELLED};
 use crate::long_call::{Busy, telling, telling_while};
+use crate::mirror::{self, Wanted};
 use crate::resolver::Resolver;
 use crate::scratch::temporary;
 use crate::storage::{KeptRows, Settings};
 use crate::streams::Streams;
 use crate::{
-    BlockReader, BlockSet, ConsoleProfile, Control, Event, Layout, Line, Name, ObjectId, Progress,
-    ProvenBlock, Refusal, Sink, SinkError, TimeSpent, Tokens, Wait,
+    BlockReader, BlockSet, ConsoleProfile, Control, Event, Layout, Line, Mirror, MirrorError, Name,
+    ObjectId, Origin, Progress, ProvenBlock, Refusal, Sink, SinkError, TimeSpent, Tokens, Wait,
 };
 
 /// A slow disk needs several seconds to read a title of this length.
@@ -42,9 +43,24 @@ pub struct Options {
     pub multicast: bool,
 }
 
+/// The same for an install, which may have a mirror beside its fleet or in place of one.
+#[derive(Clone)]
+#[allow(missing_docs, reason = "the others are those of `Options`")]
+pub struct Order {
+    pub profile: Option<ConsoleProfile>,
+    pub token: String,
+    pub name: Name,
+    pub multicast: bool,
+    pub mirror: Option<Mirror>,
+    /// Whether the install checks the index against a build's hash.
+    pub is_pinned: bool,
+    /// The hash and length of a part, as an index gives them. A mirror is never asked for those.
+    pub part: Option<(ObjectId, u64)>,
+}
+
 /// One download.
 pub struct Download {
-    options: Options,
+    order: Order,
     control: Control,
     line: Line,
     expected: Option<ObjectId>,
@@ -103,6 +119,9 @@ pub enum Error {
     /// The edges speak another major version of the protocol.
     #[error("the edges don't speak {}: update this console or the edges", ALPN.escape_ascii())]
     Incompatible,
+    /// The mirror can't be used as it was given.
+    #[error(transparent)]
+    Mirror(#[from] MirrorError),
     /// The console's socket failed.
     #[error("the network can't be used: {0}")]
     Network(io::Error),
@@ -115,14 +134,39 @@ impl From<io::Error> for Error {
     }
 }
 
+impl From<Options> for Order {
+    fn from(Options { profile, token, name, multicast }: Options) -> Self {
+        let (profile, (mirror, is_pinned, part)) = (Some(profile), Default::default());
+        Self { profile, token, name, multicast, mirror, is_pinned, part }
+    }
+}
+
+impl Order {
+    /// The only origin that can be used, unless both can.
+    fn only_origin(&self) -> Result<Option<Origin>, MirrorError> {
+        let Some(mirror) = &self.mirror else { return Ok(Some(Origin::Fleet)) };
+        let usable = mirror.check_may_name(self.is_pinned || self.part.is_some());
+        match self.profile {
+            Some(_) => Ok(usable.err().map(|_| Origin::Fleet)),
+            None => usable.map(|()| Some(Origin::Mirror { cap_bps: None })),
+        }
+    }
+}
+
 impl Download {
     /// A download that has not started.
     pub fn new(options: Options) -> Self {
+        Self::of(options.into())
+    }
+
+    /// For an install. The order must have a profile or a mirror.
+    #[doc(hidden)]
+    pub fn of(order: Order) -> Self {
         let control = Control::default();
-        control.renew_token(&options.token);
+        control.renew_token(&order.token);
         Self {
-            settings: Settings { uses_channels: options.multicast, ..Settings::default() },
-            options,
+            settings: Settings { uses_channels: order.multicast, ..Settings::default() },
+            order,
             control,
             line: Line::of_process(),
             expected: None,
@@ -252,6 +296,7 @@ impl Download {
         sink: &mut dyn Sink,
         events: &mut dyn FnMut(Event),
     ) -> Result<Summary, Error> {
+        self.control.set_only_origin(self.order.only_origin()?);
         self.settings.extra_memory = self.line.extra_memory();
         sink.begin(self.expected, &self.control);
         self.fill(sink, events).map_err(|error| match error {
@@ -277,12 +322,7 @@ impl Download {
             let more;
             (more, rows) = self.fetch(sink, events)?;
             summary.layout = more.layout;
-            summary.progress = Progress {
-                multicast_bytes: summary.progress.multicast_bytes + more.progress.multicast_bytes,
-                hash_bytes: summary.progress.hash_bytes + more.progress.hash_bytes,
-                unicast_bytes: summary.progress.unicast_bytes + more.progress.unicast_bytes,
-                ..more.progress
-            };
+            summary.progress = more.progress.after(summary.progress);
             summary.dropped_packets += more.dropped_packets;
         }
         self.on_disk(sink, events, summary.progress, |sink| sink.finish())?;
@@ -295,7 +335,8 @@ impl Download {
         }
         self.control.tokens().note_finished();
         self.control.exchange(summary.progress, false);
-        Ok(summary)
+        let counted = Some(self.control.progress()).filter(|all| all.total_bytes > 0);
+        Ok(Summary { progress: counted.unwrap_or(summary.progress), ..summary })
     }
 
     /// Makes a call for which the download has to wait.
@@ -346,9 +387,38 @@ impl Download {
         events: &mut dyn FnMut(Event),
         busy: &Busy,
     ) -> Result<(Summary, KeptRows), Error> {
-        let config = self.config();
+        loop {
+            let outcome = match self.control.origin() {
+                Origin::Fleet => self.fetch_from_fleet(sink, events, busy),
+                Origin::Mirror { .. } => {
+                    mirror::fetch(&self.wanted_of_mirror(), sink, events, busy)
+                }
+            };
+            match outcome {
+                // A turn ends either as a cancel does, with all that it had in the sink.
+                Err(Error::Cancelled) if !self.control.is_cancelled() => self.control.note_turn(),
+                outcome => return outcome,
+            }
+        }
+    }
+
+    fn wanted_of_mirror(&self) -> Wanted<'_> {
+        let Self { order, only_looks, settings, control, line, .. } = self;
+        let mirror = order.mirror.as_ref().expect("no download turns to a mirror that it lacks");
+        let (name, part, is_pinned) = (&order.name, order.part, order.is_pinned);
+        Wanted { mirror, name, part, is_pinned, only_looks: *only_looks, settings, control, line }
+    }
+
+    fn fetch_from_fleet(
+        &mut self,
+        sink: &mut dyn Sink,
+        events: &mut dyn FnMut(Event),
+        busy: &Busy,
+    ) -> Result<(Summary, KeptRows), Error> {
+        let profile =
+            self.order.profile.as_ref().expect("no download turns to a fleet that it lacks");
+        let config = self.config(profile);
         let network = |jobs: &mut dyn Jobs| {
-            let profile = &self.options.profile;
             let socket = self.sockets.console(&profile.network, first_address(profile)?)?;
             let resolver = Resolver::new(profile, socket.waker());
             let place = self.line.join(now(), socket.waker());
@@ -395,8 +465,8 @@ impl Download {
         Ok((outcome?, rows))
     }
 
-    fn config(&self) -> Config {
-        let Options { profile, token, name, .. } = &self.options;
+    fn config(&self, profile: &ConsoleProfile) -> Config {
+        let Order { token, name, .. } = &self.order;
         Config {
             tls: profile.tls(),
             server_name: FLEET_SERVER_NAME.to_owned(),

@@ -24,7 +24,7 @@ use crate::progress_throttle::ProgressThrottle;
 use crate::resolver::Resolver;
 use crate::shortcut::Shortcut;
 use crate::streams::Streams;
-use crate::{Control, Error, Event, Layout, ObjectId, Progress, Refusal, Summary, Wait};
+use crate::{Control, Error, Event, Layout, ObjectId, Origin, Progress, Refusal, Summary, Wait};
 
 /// How often a download that waits for its sink looks whether it has caught up.
 const SINK_POLL: Duration = Duration::from_millis(20);
@@ -161,7 +161,7 @@ impl<'a> Driver<'a> {
             let waiting = matches!(self.stage, Stage::Opening { .. } | Stage::Searching)
                 || self.backlog.is_paused();
             let wishes = control.exchange(self.client.progress(), waiting);
-            if wishes.cancelled {
+            if wishes.cancelled || wishes.origin != Origin::Fleet {
                 return Err(Error::Cancelled);
             }
             for block in &wishes.forgotten {

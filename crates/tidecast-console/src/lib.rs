@@ -22,6 +22,7 @@ mod last_report;
 pub mod lease;
 mod line;
 mod long_call;
+mod mirror;
 #[doc(hidden)]
 pub mod page_cache;
 mod paused;
@@ -45,13 +46,16 @@ mod worker;
 use std::io;
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
-pub use control::Control;
+pub use control::{Control, Origin};
+#[doc(hidden)]
+pub use download::Order;
 pub use download::{Download, Error, Options, Summary};
 #[doc(hidden)]
 pub use file_sink::waiting::WaitingBlocks;
 pub use file_sink::{FileSink, ProvenReader};
 pub use last_report::flush_reports;
 pub use line::Line;
+pub use mirror::{Mirror, MirrorError};
 pub use paused::{Paused, discard, paused};
 pub use room::Room;
 #[doc(hidden)]
@@ -64,13 +68,14 @@ pub use sink::{BlockReader, Sink, SinkError, SpanWriter, open_old_version};
 pub use tidecast_net::{Sockets, run_watchdog, use_watchdog};
 pub use tidecast_profile::{ConsoleProfile, EdgeAddress, InvalidProfile, LoadError};
 pub use tidecast_receiver::{
-    Event, NoMulticast, PathEstimate, Progress, Route, TimeSpent, Tokens, Wait,
+    Event, MirrorFault, NoMulticast, PathEstimate, Progress, Route, TimeSpent, Tokens, Wait,
 };
 pub use tidecast_wire::block_set::BlockSet;
 pub use tidecast_wire::code::{Coding, Generation, HashList, ProvenSpan, ReceivedRow, RowId};
 pub use tidecast_wire::ids::{Name, ObjectId};
 pub use tidecast_wire::keys::ChannelKey;
 pub use tidecast_wire::layout::Layout;
+pub use tidecast_wire::mirror::MirrorKey;
 pub use tidecast_wire::proof::ProvenBlock;
 pub use tidecast_wire::refusal::Refusal;
 #[doc(hidden)]

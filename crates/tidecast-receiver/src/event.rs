@@ -175,6 +175,45 @@ pub enum Wait {
     /// No edge has answered, and the console could not look up a name or try HTTPS.
     #[error("can't start a thread to look for edges, as under a limit on processes")]
     NoThread,
+    /// The download is from its mirror, which brings nothing. It keeps trying.
+    #[error(transparent)]
+    Mirror(MirrorFault),
+}
+
+/// Why a mirror brings nothing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[non_exhaustive]
+pub enum MirrorFault {
+    /// It has not answered, or has stopped sending.
+    #[error("the mirror sends nothing")]
+    Silent,
+    /// Its name has no address, or a connection was refused or has broken.
+    #[error("the mirror can't be reached, or has broken the connection")]
+    Unreachable,
+    /// A network that wants a sign-in causes this too.
+    #[error("the mirror's certificate is not trusted")]
+    Certificate,
+    /// It answered 401, 403 or 410. The application should renew the URL or the headers.
+    #[error("the mirror denies access, as it does once a URL or a header has expired")]
+    Denied,
+    /// It answered 404, as while an export is still being copied to it.
+    #[error("the mirror lacks a file of the build")]
+    Missing,
+    /// It answered with this other status.
+    #[error("the mirror answered with the status {0}")]
+    Status(u16),
+    /// Its redirections don't end, or lead from HTTPS to HTTP.
+    #[error("the mirror redirects too often, or to a URL that is not https://")]
+    Redirect,
+    /// What answers is not an export.
+    #[error("the URL gives no mirror's files: it is wrong, or a page asks to sign in")]
+    NotAMirror,
+    /// A file failed its proof, and none of it was used.
+    #[error("the mirror sends wrong bytes")]
+    WrongBytes,
+    /// The branch file has expired by the console's clock, or is older than one that this process has seen.
+    #[error("the mirror's branch file is out of date, or this machine's clock is wrong")]
+    Stale,
 }
 
 /// The likeliest reason that multicast does not arrive while unicast does.
@@ -261,11 +300,27 @@ pub struct Progress {
     pub multicast_bytes: u64,
     /// Bytes of blocks received by unicast since this download started.
     pub unicast_bytes: u64,
+    /// Of those, the bytes that came from a mirror.
+    #[serde(default)]
+    pub mirror_bytes: u64,
     /// Bytes of the hash list received since this download started.
     #[serde(default)]
     pub hash_bytes: u64,
     /// Layers now joined that have brought something.
     pub channels: usize,
+}
+
+impl Progress {
+    /// The same, with the bytes that came for an `earlier` download added to those that have come.
+    pub fn after(self, earlier: Self) -> Self {
+        Self {
+            multicast_bytes: earlier.multicast_bytes + self.multicast_bytes,
+            unicast_bytes: earlier.unicast_bytes + self.unicast_bytes,
+            mirror_bytes: earlier.mirror_bytes + self.mirror_bytes,
+            hash_bytes: earlier.hash_bytes + self.hash_bytes,
+            ..self
+        }
+    }
 }
 
 /// Where a download's time went, in seconds at the line's measured rate.

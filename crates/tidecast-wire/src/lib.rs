@@ -16,6 +16,7 @@ pub mod keys;
 pub mod layer_set;
 pub mod layout;
 pub mod message;
+pub mod mirror;
 pub mod mtu;
 pub mod network_map;
 pub mod pacer;

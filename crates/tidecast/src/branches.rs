@@ -10,11 +10,13 @@ use tidecast_edge::admin::{self, Client};
 use tidecast_wire::catalogue::{Branch, Move};
 use tidecast_wire::ids::Name;
 
+use crate::destination::{Destination, DestinationOption};
+use crate::export::catalogue::Catalogue;
 use crate::titles::{Release, seconds};
-use crate::{FleetOption, note, print_json, print_table, say};
+use crate::{note, print_json, print_table, say};
 
 /// The time at which to read a branch that an edge has listed. It has made every move that was due by its own clock.
-const AS_LISTED: u64 = 0;
+pub const AS_LISTED: u64 = 0;
 
 #[derive(Subcommand)]
 pub enum Branches {
@@ -34,7 +36,7 @@ pub enum Branches {
     /// List the branches
     List {
         #[command(flatten)]
-        fleet: FleetOption,
+        to: DestinationOption,
         /// Print JSON
         #[arg(long)]
         json: bool,
@@ -44,7 +46,7 @@ pub enum Branches {
 #[derive(Args)]
 pub struct OneBranch {
     #[command(flatten)]
-    fleet: FleetOption,
+    to: DestinationOption,
     /// What consoles ask for, such as kestrel-live
     #[arg(value_name = "BRANCH")]
     name: Name,
@@ -81,21 +83,39 @@ fn quoted(word: &str) -> String {
 impl Branches {
     pub fn run(self) -> Result<()> {
         match self {
-            Self::Set { branch, build, release } => branch.change(|client, name| {
-                let at = release.time(client, &build)?.unwrap_or(0);
-                Ok(client.set_branch(name.clone(), Some(Move { build, at }))?)
-            }),
-            Self::Back(branch) => branch.change(|client, _| branch.go_back(client)),
-            Self::Remove(branch) => branch.change(|client, name| {
-                // Its removal may be waiting for the archive.
-                let exists = client.committed_branches()?.0.contains_key(name)
-                    || client.branches()?.contains_key(name);
-                ensure!(exists, "no branch has that name");
-                Ok(client.set_branch(name.clone(), None)?)
-            }),
-            Self::List { fleet, json: true } => print_json(&fleet.client()?.branches()?),
-            Self::List { fleet, json: false } => {
-                let branches = fleet.client()?.branches()?;
+            Self::Set { branch, build, release } => branch.change(
+                |client, name| {
+                    let at = release.time(client, &build)?.unwrap_or(0);
+                    Ok(client.set_branch(name.clone(), Some(Move { build: build.clone(), at }))?)
+                },
+                |catalogue, name| {
+                    let at = release.time_for_export()?.unwrap_or(0);
+                    catalogue.set_branch(name, Move { build: build.clone(), at })
+                },
+            ),
+            Self::Back(branch) => {
+                branch.change(|client, _| branch.go_back(client), Catalogue::go_back)
+            }
+            Self::Remove(branch) => branch.change(
+                |client, name| {
+                    // Its removal may be waiting for the archive.
+                    let exists = client.committed_branches()?.0.contains_key(name)
+                        || client.branches()?.contains_key(name);
+                    ensure!(exists, "no branch has that name");
+                    Ok(client.set_branch(name.clone(), None)?)
+                },
+                |catalogue, name| {
+                    catalogue.branches.remove(name).map(drop).context("no branch has that name")
+                },
+            ),
+            Self::List { to, json } => {
+                let branches = match to.open()? {
+                    Destination::Fleet(fleet) => fleet.client()?.branches()?,
+                    Destination::Export(export) => export.catalogue()?.branches,
+                };
+                if json {
+                    return print_json(&branches);
+                }
                 let rows = branches.iter().map(|(name, it)| [name.to_string(), describe(it)]);
                 print_table(["BRANCH", "BUILD"], rows)
             }
@@ -124,7 +144,7 @@ impl OneBranch {
         );
         let outcome =
             client.set_branch(self.name.clone(), Some(Move { build: build.clone(), at: 0 }));
-        let (fleet, branch) = (self.fleet.fleet.display().to_string(), self.name.clone());
+        let (fleet, branch) = (self.to.fleet().fleet.display().to_string(), self.name.clone());
         match outcome {
             Err(error @ (admin::Error::Refused(_) | admin::Error::Overtaken(_))) => {
                 Err(error.into())
@@ -139,12 +159,20 @@ impl OneBranch {
         Ok(client.committed_branches()?.1.contains(&self.name))
     }
 
-    fn change(&self, edit: impl FnOnce(&Client, &Name) -> Result<()>) -> Result<()> {
+    fn change(
+        &self,
+        on_fleet: impl FnOnce(&Client, &Name) -> Result<()>,
+        in_export: impl FnOnce(&mut Catalogue, &Name) -> Result<()>,
+    ) -> Result<()> {
         let name = &self.name;
-        let changed = self.fleet.change(|client| {
-            let branch = edit(client, name).and_then(|()| Ok(client.branches()?.remove(name)));
-            branch.with_context(|| format!("can't change the branch {name}"))
-        });
+        let changed = match self.to.open()? {
+            Destination::Export(export) => export.change_branch(name, |it| in_export(it, name)),
+            Destination::Fleet(fleet) => fleet.change(|client| {
+                let branch =
+                    on_fleet(client, name).and_then(|()| Ok(client.branches()?.remove(name)));
+                branch.with_context(|| format!("can't change the branch {name}"))
+            }),
+        };
         match changed? {
             Some(branch) => {
                 if let Some(next) =
@@ -196,7 +224,7 @@ pub fn report_postponement(client: &Client, build: &Name, time: u64) {
     }
 }
 
-fn describe(branch: &Branch) -> String {
+pub fn describe(branch: &Branch) -> String {
     let current = branch.current(AS_LISTED).map_or("empty", Name::as_str);
     let Some(Move { build, at }) = &branch.next else { return current.into() };
     let time = Timestamp::from_second(*at as i64).unwrap_or(Timestamp::MAX);

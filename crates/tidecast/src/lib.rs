@@ -14,7 +14,9 @@ mod children;
 mod console_list;
 mod date;
 mod demo;
+mod destination;
 mod edge;
+mod export;
 mod feed;
 mod fleet_option;
 mod gateway;
@@ -72,8 +74,12 @@ enum Command {
     Demo(demo::Demo),
     /// Run a fleet and a simulated network on this machine, until Ctrl-C
     Up(up::Up),
-    /// Put a folder, a file, a URL or standard input on the fleet under a name
+    /// Put a folder, a file, a URL or standard input on the fleet under a name, or export a folder for a mirror
     Publish(titles::Publish),
+    /// Put a build's bundle from an export on the fleet
+    Import(builds::Import),
+    /// Sign an export's branch files again, release what is due, and print its public key
+    Refresh(export::steps::Refresh),
     /// Download a file, or install, update or repair a folder
     Get(get::Get),
     /// Put back a player's changes to a long file, which an update has kept as pieces
@@ -192,6 +198,8 @@ impl Command {
             Self::Demo(command) => return command.run(),
             Self::Up(command) => command.run()?,
             Self::Publish(command) => command.run()?,
+            Self::Import(command) => command.run()?,
+            Self::Refresh(command) => command.run()?,
             Self::Get(command) => command.run()?,
             Self::PutBack(command) => command.run()?,
             Self::Paused(command) => command.run()?,

@@ -1,7 +1,7 @@
 //! Keeps URLs' passwords and queries out of messages, which end up in the logs of build servers.
 
 use clap::error::{ContextKind, ContextValue};
-use reqwest::Url;
+use tidecast_http::Url;
 
 const HIDDEN: &str = "<URL>";
 

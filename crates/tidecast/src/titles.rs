@@ -12,6 +12,8 @@ use tidecast_edge::admin::{
 use tidecast_trust::units::Span;
 use tidecast_wire::ids::Name;
 
+use crate::destination::{Destination, DestinationOption};
+use crate::export::Export;
 use crate::meter::Meter;
 use crate::output::counted;
 use crate::source::Source;
@@ -23,7 +25,7 @@ const LONG_AGO: SignedDuration = SignedDuration::from_mins(10);
 #[derive(Args)]
 pub struct Publish {
     #[command(flatten)]
-    fleet: FleetOption,
+    to: DestinationOption,
     #[command(flatten)]
     source: Source,
     /// What consoles ask for. A name never changes its bytes
@@ -45,7 +47,7 @@ pub struct Publish {
 #[command(group(ArgGroup::new("time").required(true).args(["release_at", "release_in"])))]
 pub struct Reschedule {
     #[command(flatten)]
-    fleet: FleetOption,
+    to: DestinationOption,
     /// The title
     name: Name,
     #[command(flatten)]
@@ -65,7 +67,7 @@ pub struct Release {
 #[derive(Args)]
 pub struct List {
     #[command(flatten)]
-    fleet: FleetOption,
+    to: DestinationOption,
     /// Print JSON
     #[arg(long)]
     json: bool,
@@ -74,29 +76,40 @@ pub struct List {
 #[derive(Args)]
 pub struct Withdraw {
     #[command(flatten)]
-    fleet: FleetOption,
+    to: DestinationOption,
     /// The title
     name: Name,
 }
 
 impl Publish {
     pub fn run(self) -> Result<()> {
-        if self.folder.applies_to(&self.source)? {
-            return self.fleet.change(|client| {
-                let (fleet, source, name, options) =
-                    (&self.fleet, &self.source, &self.name, self.options(client)?);
+        let (source, name) = (&self.source, &self.name);
+        if let Some(folder) = &self.to.export {
+            ensure!(
+                source.folder().is_some(),
+                "a mirror has only builds, and {source} is no folder"
+            );
+            ensure!(self.channels.is_none(), "a mirror has no channels. `import` takes --channels");
+            let (export, choices) = (&Export::at(folder), &self.folder);
+            let release_at = self.release.time_for_export()?;
+            return builds::Exporter { export, source, name, release_at, choices }.run(self.json);
+        }
+        let fleet = &self.to.fleet();
+        if self.folder.applies_to(source)? {
+            return fleet.change(|client| {
+                let options = self.options(client)?;
                 builds::Publisher { fleet, source, name, options, client }
                     .run(&self.folder, self.json)
             });
         }
-        let published = self.fleet.change(|client| {
-            let published = self.publish(client, self.options(client)?);
+        let published = fleet.change(|client| {
+            let published = self.publish(fleet, client, self.options(client)?);
             published.with_context(|| format!("can't publish {}", self.source))
         })?;
         if self.json {
             return print_json(&published);
         }
-        let (title, now) = (&published.title, now(&self.fleet.client()?));
+        let (title, now) = (&published.title, now(&fleet.client()?));
         let news = match () {
             () if published.rescheduled => "Published before, and now rescheduled",
             () if published.repeated => "Published before, and its copies are checked",
@@ -118,7 +131,12 @@ impl Publish {
         })
     }
 
-    fn publish(&self, client: &Client, options: PublishOptions) -> Result<Published> {
+    fn publish(
+        &self,
+        fleet: &FleetOption,
+        client: &Client,
+        options: PublishOptions,
+    ) -> Result<Published> {
         let (name, expected) = (self.name.clone(), self.source.expect_hash);
         // A fleet that is down, or a name that is taken, should not cost a download to find out.
         if self.source.is_spooled()
@@ -133,7 +151,7 @@ impl Publish {
             "an interrupted publish of a folder has taken the name {name}"
         );
         let local = self.source.open(&mut Meter::new())?;
-        crate::stray_keys::check_file(&self.fleet, client, &local.path())?;
+        crate::stray_keys::check_file(fleet, client, &local.path())?;
         let outcome = put(
             client,
             admin::Upload { path: &local.path(), expected, basis: None },
@@ -178,7 +196,14 @@ pub fn is_taken<T>(outcome: &Result<T, admin::Error>) -> bool {
 impl Reschedule {
     pub fn run(self) -> Result<()> {
         let name = &self.name;
-        let title = self.fleet.change(|client| {
+        let fleet = match self.to.open()? {
+            Destination::Fleet(fleet) => fleet,
+            Destination::Export(export) => {
+                let time = self.release.time_for_export()?;
+                return export.reschedule(name, time.expect("one of the two is required"));
+            }
+        };
+        let title = fleet.change(|client| {
             let time = self.release.time(client, name)?.expect("one of the two is required");
             let outcome = client.reschedule(name.clone(), time);
             if is_taken(&outcome) {
@@ -186,7 +211,7 @@ impl Reschedule {
             }
             Ok(outcome?)
         })?;
-        Ok(say!("{name} is {}", state(&title, now(&self.fleet.client()?)))?)
+        Ok(say!("{name} is {}", state(&title, now(&fleet.client()?)))?)
     }
 }
 
@@ -196,12 +221,33 @@ impl Release {
         if self.release_at.is_none() && self.release_in.is_none() {
             return Ok(None);
         }
-        let clocks = client.time_of_day()?;
-        let (now, (time, seconds)) = (Timestamp::try_from(clocks.earliest)?, self.by(clocks)?);
         // Running a command again after the release is no slip.
-        let has_it = |title: &TitleStatus| title.name == *name && title.release_at == Some(seconds);
+        let is_set = |time| {
+            Ok(client
+                .list()?
+                .iter()
+                .any(|title| title.name == *name && title.release_at == Some(time)))
+        };
+        self.unless_long_ago(client.time_of_day()?, is_set)
+    }
+
+    /// The same by this machine's clock.
+    pub fn time_for_export(&self) -> Result<Option<u64>> {
+        if self.release_at.is_none() && self.release_in.is_none() {
+            return Ok(None);
+        }
+        let now = SystemTime::now();
+        self.unless_long_ago(TimeOfDay { earliest: now, latest: now }, |_| Ok(false))
+    }
+
+    fn unless_long_ago(
+        &self,
+        clocks: TimeOfDay,
+        is_set: impl Fn(u64) -> Result<bool>,
+    ) -> Result<Option<u64>> {
+        let (now, (time, seconds)) = (Timestamp::try_from(clocks.earliest)?, self.by(clocks)?);
         ensure!(
-            time > now - LONG_AGO || client.list()?.iter().any(has_it),
+            time > now - LONG_AGO || is_set(seconds)?,
             "the release time {time} has passed. To release the title now, use --release-in 0s"
         );
         Ok(Some(seconds))
@@ -222,7 +268,10 @@ impl Release {
 
 impl List {
     pub fn run(self) -> Result<()> {
-        let client = self.fleet.client()?;
+        let client = match self.to.open()? {
+            Destination::Fleet(fleet) => fleet.client()?,
+            Destination::Export(export) => return export.list(self.json),
+        };
         let titles = client.list()?;
         if self.json { print_json(&titles) } else { print_titles(&titles, &client) }
     }
@@ -231,14 +280,17 @@ impl List {
 impl Withdraw {
     pub fn run(self) -> Result<()> {
         let name = &self.name;
-        self.fleet.change(|client| {
-            let (before, _) = client.committed_branches()?;
-            let outcome = client.withdraw(name.clone());
-            if is_taken(&outcome) {
-                crate::branches::report_withdrawal(client, name, before);
-            }
-            Ok(outcome?)
-        })?;
+        match self.to.open()? {
+            Destination::Export(export) => export.withdraw(name)?,
+            Destination::Fleet(fleet) => fleet.change(|client| {
+                let (before, _) = client.committed_branches()?;
+                let outcome = client.withdraw(name.clone());
+                if is_taken(&outcome) {
+                    crate::branches::report_withdrawal(client, name, before);
+                }
+                Ok(outcome?)
+            })?,
+        }
         Ok(say!("Withdrew {name}")?)
     }
 }
@@ -283,6 +335,11 @@ pub fn print_titles(titles: &[TitleStatus], client: &Client) -> Result<()> {
 /// The fleet's time in seconds since 1970, for saying which titles are released.
 pub fn now(client: &Client) -> u64 {
     seconds(client.time_of_day_at_once().map_or_else(SystemTime::now, |time| time.earliest))
+}
+
+/// This machine's.
+pub fn own_time() -> u64 {
+    seconds(SystemTime::now())
 }
 
 pub fn seconds(time: SystemTime) -> u64 {

@@ -4,7 +4,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use tidecast_console::{Control, Download, Progress, Tokens};
+use tidecast_console::{Control, Download, Origin, Progress, Tokens};
 
 use super::estimate::{Estimate, Limit, Load, Sample};
 use crate::update::{Labour, Replaced, Stage};
@@ -43,6 +43,7 @@ struct Shared {
     is_cancelled: bool,
     cap_bps: Option<u64>,
     priority: i32,
+    origin: Origin,
     present: Option<Control>,
     /// As it was when the last download ended, but for the stage.
     progress: InstallProgress,
@@ -88,6 +89,11 @@ impl InstallControl {
     /// See [`Control::set_priority`].
     pub fn set_priority(&self, priority: i32) {
         self.change(|shared| shared.priority = priority);
+    }
+
+    /// See [`Control::turn_to`]. It holds for the later downloads too.
+    pub fn turn_to(&self, origin: Origin) {
+        self.change(|shared| shared.origin = origin);
     }
 
     /// See [`Control::renew_token`].
@@ -225,6 +231,7 @@ impl InstallControl {
         let Some(download) = &shared.present else { return outcome };
         download.set_cap(shared.cap_bps);
         download.set_priority(shared.priority);
+        download.turn_to(shared.origin);
         match (shared.is_cancelled, shared.is_paused) {
             (true, _) => download.cancel(),
             (false, true) => download.pause(),
@@ -279,12 +286,6 @@ impl Shared {
 
     fn download(&self) -> Progress {
         let earlier = self.progress.download;
-        let Some(present) = self.present.as_ref().map(Control::progress) else { return earlier };
-        Progress {
-            multicast_bytes: earlier.multicast_bytes + present.multicast_bytes,
-            unicast_bytes: earlier.unicast_bytes + present.unicast_bytes,
-            hash_bytes: earlier.hash_bytes + present.hash_bytes,
-            ..present
-        }
+        self.present.as_ref().map_or(earlier, |present| present.progress().after(earlier))
     }
 }

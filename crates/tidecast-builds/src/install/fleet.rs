@@ -1,4 +1,4 @@
-//! Gets a build's titles from a fleet. Each download runs on a thread of its own, while the caller's
+//! Gets a build's titles from a fleet or a mirror. Each download runs on a thread of its own, while the caller's
 //! thread works on the disk and passes events on.
 
 use std::ops::Range;
@@ -10,8 +10,8 @@ use std::time::{Duration, Instant};
 use std::{panic, slice};
 
 use tidecast_console::{
-    self as console, Control, Download, Event, FileSink, Line, Name, Options, ProvenReader,
-    Refusal, Sink, Sockets, Wait, no_thread,
+    self as console, Control, Download, Event, FileSink, Line, Name, Order, ProvenReader, Refusal,
+    Sink, Sockets, Wait, no_thread,
 };
 use tidecast_threads::{Stack, Task};
 use tidecast_wire::product::{Lineage, Product};
@@ -34,7 +34,7 @@ const UNKNOWN_GRACE: Duration = Duration::from_secs(2);
 const LONGEST_REST: u32 = 4;
 
 pub struct Fleet<'a> {
-    pub options: Options,
+    pub order: Order,
     pub sockets: &'static dyn Sockets,
     pub line: Line,
     pub control: InstallControl,
@@ -90,12 +90,12 @@ enum Need {
 impl Fleet<'_> {
     /// The wanted build's index, and any product that the fleet has given that build.
     pub fn fetch_index(&mut self) -> Result<(Index, Option<Product>)> {
-        self.index_of(&self.options.name.clone(), Need::Essential)
+        self.index_of(&self.order.name.clone(), Need::Essential)
     }
 
     fn index_of(&mut self, name: &Name, need: Need) -> Result<(Index, Option<Product>)> {
         loop {
-            let download = self.download(name.clone(), false);
+            let download = self.download(name.clone());
             // One byte more shows that a title is too long to be an index.
             let sink = RangeSink::new(slice::from_ref(&(0..Index::MAX_BYTES + 1)));
             let mut transfer = self.spawn(download, need, filling(sink))?;
@@ -121,11 +121,17 @@ impl Fleet<'_> {
         Ok(())
     }
 
-    fn download(&self, name: Name, multicast: bool) -> Download {
-        let (profile, token) = (self.options.profile.clone(), self.options.token.clone());
-        let download = Download::new(Options { profile, token, name, multicast })
-            .with_sockets(self.sockets)
-            .on_line(&self.line);
+    fn download(&self, name: Name) -> Download {
+        self.download_of(Order { name, multicast: false, ..self.order.clone() })
+    }
+
+    fn download_part(&self, part: &Part, multicast: bool) -> Download {
+        let (name, part) = (part.name(), Some((part.object, part.length)));
+        self.download_of(Order { name, multicast, part, ..self.order.clone() })
+    }
+
+    fn download_of(&self, order: Order) -> Download {
+        let download = Download::of(order).with_sockets(self.sockets).on_line(&self.line);
         if self.outwaits_expiry { download.outwaiting_expiry() } else { download }
     }
 
@@ -135,7 +141,7 @@ impl Fleet<'_> {
         multicast: bool,
         job: impl Job<S>,
     ) -> Result<Transfer<S>> {
-        let download = self.download(part.name(), multicast).expect_hash(part.object);
+        let download = self.download_part(part, multicast).expect_hash(part.object);
         let need = match &self.full {
             Some(full) if full.owner != part.owner => Need::Foreign,
             Some(full) if full.object != part.object => Need::Own,
@@ -193,7 +199,7 @@ impl Source for Fleet<'_> {
         self.stop();
         let sink =
             FileSink::in_own_folder(self.folder.join(path)).map_err(cant("download to", path))?;
-        let multicast = self.options.multicast && part.length >= WORTH_A_CHANNEL;
+        let multicast = self.order.multicast && part.length >= WORTH_A_CHANNEL;
         let (reader, transfer) = (sink.reader(), self.spawn_part(part, multicast, closing(sink))?);
         self.arriving = Some(Arriving { transfer, reader, path: path.into(), unpacker: None });
         self.control.note_start(part.length);
@@ -202,7 +208,7 @@ impl Source for Fleet<'_> {
 
     fn unpack(&mut self, unpacker: Arc<Unpacker>) -> Result<()> {
         self.stop();
-        let multicast = self.options.multicast && unpacker.part().length >= WORTH_A_CHANNEL;
+        let multicast = self.order.multicast && unpacker.part().length >= WORTH_A_CHANNEL;
         let sink = UnpackingSink::new(
             unpacker.clone(),
             Folder::open(&self.folder)?,
@@ -250,7 +256,7 @@ impl Source for Fleet<'_> {
     }
 
     fn lineage(&mut self, installed: &Name) -> Result<Option<Lineage>> {
-        let download = self.download(self.options.name.clone(), false);
+        let download = self.download(self.order.name.clone());
         let download = download.having_installed(installed.clone());
         let mut transfer = self.spawn(download, Need::Essential, Download::look_up)?;
         self.collect(&mut transfer)?;
@@ -258,7 +264,7 @@ impl Source for Fleet<'_> {
     }
 
     fn has_title(&mut self, part: &Part) -> Result<bool> {
-        let download = self.download(part.name(), false);
+        let download = self.download_part(part, false);
         let mut transfer = self.spawn(download, Need::Foreign, Download::look_up)?;
         match self.collect(&mut transfer) {
             Err(Error::Download(console::Error::Refused(why))) if is_withheld(why) => {

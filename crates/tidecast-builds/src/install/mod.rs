@@ -1,4 +1,4 @@
-//! Installs a build from a fleet.
+//! Installs a build from a fleet or a mirror.
 
 mod control;
 mod estimate;
@@ -11,7 +11,9 @@ use std::time::Instant;
 
 pub use control::{InstallControl, InstallProgress};
 use fleet::Fleet;
-use tidecast_console::{Error, Event, Line, ObjectId, Options, Progress, Sockets};
+use tidecast_console::{
+    Error, Event, Line, Mirror, Name, ObjectId, Options, Order, Progress, Sockets,
+};
 use tidecast_net::KernelSockets;
 use tidecast_wire::product::Product;
 
@@ -23,7 +25,7 @@ use crate::update::{Outcome, Plan, Request, Source, inquire, preload, update};
 
 /// Installs, updates or repairs one folder.
 pub struct Install {
-    options: Options,
+    order: Order,
     sockets: &'static dyn Sockets,
     line: Line,
     control: InstallControl,
@@ -53,10 +55,20 @@ pub struct Installed {
 impl Install {
     /// An install, not yet started, of the build or branch that `options` names.
     pub fn new(options: Options) -> Self {
+        Self::of(options.into())
+    }
+
+    /// The same from a mirror alone. It must be [pinned](Self::expect_build), unless the mirror has a key or is trusted.
+    pub fn from_mirror(mirror: Mirror, name: Name) -> Self {
+        let (profile, token, multicast, is_pinned, part) = Default::default();
+        Self::of(Order { profile, token, name, multicast, mirror: Some(mirror), is_pinned, part })
+    }
+
+    fn of(order: Order) -> Self {
         let control = InstallControl::default();
-        control.renew_token(&options.token);
+        control.renew_token(&order.token);
         Self {
-            options,
+            order,
             sockets: &KernelSockets,
             line: Line::of_process(),
             control,
@@ -68,9 +80,16 @@ impl Install {
         }
     }
 
+    /// Gives it a mirror beside its fleet, to which it can be [turned](InstallControl::turn_to).
+    pub fn with_mirror(mut self, mirror: Mirror) -> Self {
+        self.order.mirror = Some(mirror);
+        self
+    }
+
     /// Fails with [`Error::UnexpectedHash`] unless the name stands for this build, as `publish`
     /// printed it. Every file is then proven against it.
-    pub fn expect_build(self, build: BuildId) -> Self {
+    pub fn expect_build(mut self, build: BuildId) -> Self {
+        self.order.is_pinned = true;
         Self { expected: Some(build), ..self }
     }
 
@@ -144,7 +163,7 @@ impl Install {
         folder: impl AsRef<Path>,
         events: &mut dyn FnMut(Event),
     ) -> Result<Installed> {
-        self.options.name = self.options.name.preview().ok_or(crate::error::Error::NotABuild)?;
+        self.order.name = self.order.name.preview().ok_or(crate::error::Error::NotABuild)?;
         self.install(folder.as_ref(), events, |disk, source, preview, request| {
             preload(disk, source, preview, request).map(|()| Outcome::default())
         })
@@ -188,7 +207,7 @@ impl Install {
                 let (expected, offered) = (ObjectId(expected.0), ObjectId(index.build.0));
                 return Err(Error::UnexpectedHash { expected, offered }.into());
             }
-            let name = &fleet.options.name;
+            let name = &fleet.order.name;
             let request = Request {
                 branch: (name.whole() != index.full.owner.as_str()).then(|| name.clone()),
                 replace,
@@ -212,10 +231,10 @@ impl Install {
     }
 
     fn fleet(self, events: &mut dyn FnMut(Event)) -> Fleet<'_> {
-        let Self { options, sockets, line, control, outwaits_expiry, .. } = self;
+        let Self { order, sockets, line, control, outwaits_expiry, .. } = self;
         let folder = PathBuf::new();
         Fleet {
-            options,
+            order,
             sockets,
             line,
             control,

@@ -38,7 +38,7 @@ impl From<Error> for Failure {
             Error::UnexpectedHash { .. } => Status::UnexpectedHash,
             Error::Sink(SinkError::DiskFull { .. }) => Status::DiskFull,
             Error::Sink(SinkError::Io(cause)) => Status::of_storage(cause),
-            Error::Untrusted(_) => Status::Untrusted,
+            Error::Untrusted(_) | Error::Mirror(_) => Status::Untrusted,
             Error::Incompatible => Status::Incompatible,
             Error::Network(cause) if cause.kind() == ErrorKind::OutOfMemory => Status::NoMemory,
             Error::Network(_) => Status::Network,

@@ -28,6 +28,7 @@ impl Transfer {
             total_bytes: self.layout.length(),
             multicast_bytes: self.account.channel_packets * self.layout.symbol_size() as u64,
             unicast_bytes: self.account.unicast_bytes,
+            mirror_bytes: 0,
             hash_bytes: self.account.hash_bytes,
             channels: self.membership.granted().map_or(0, Channel::delivering),
         }

@@ -24,7 +24,7 @@ use crate::studios::Studios;
 use crate::titles::seconds;
 
 /// How many of the newest builds get a patch of their own, whether or not players are on them.
-const NEWEST: usize = 3;
+pub const NEWEST: usize = 3;
 
 /// The builds that a fleet has.
 pub struct Shelf<'a> {

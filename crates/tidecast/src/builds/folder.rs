@@ -1,15 +1,17 @@
 //! Reads the folder that is to be published, and refuses one that is unfinished or has what players must not get.
 
-use std::path::Path;
+use std::io;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use tidecast_builds::{Build, Error, Listing, OutwardLinks, Report};
 use tidecast_wire::ids::ObjectId;
 
-use super::{FolderOptions, Publisher};
+use super::FolderOptions;
+use crate::note;
 use crate::output::counted;
-use crate::source::writers;
-use crate::{note, stray_keys};
+use crate::source::{Source, writers};
+use crate::stray_keys::{self, Owner};
 
 const STILL_WRITTEN: &str = "a program is still writing it";
 /// Where systems of version control keep their history, which may have passwords and removed files.
@@ -49,18 +51,24 @@ impl FolderOptions {
             build => Ok(build?),
         }
     }
-}
 
-impl Publisher<'_> {
-    pub(super) fn read_folder(&self, choices: &FolderOptions, report: Report) -> Result<Build> {
-        let folder = self.source.folder().context("it is gone")?.canonicalize()?;
-        let keys = self.fleet.open()?.path().canonicalize()?;
+    pub(super) fn read_folder(
+        &self,
+        source: &Source,
+        owner: Owner,
+        report: Report,
+    ) -> Result<Build> {
+        let folder = source.folder().context("it is gone")?.canonicalize()?;
+        let (keys, whose) = match owner {
+            Owner::Fleet(fleet, _) => (fleet.open()?.path().canonicalize()?, "fleet"),
+            Owner::Export(export) => (resolve(export)?, "export"),
+        };
         ensure!(
             !keys.starts_with(&folder) && !folder.starts_with(&keys),
-            "it overlaps the fleet's folder, whose private keys every player would get"
+            "it overlaps the {whose}'s folder, whose private keys every player would get"
         );
-        let listing = choices.list(&folder)?;
-        if !choices.keep_version_control
+        let listing = self.list(&folder)?;
+        if !self.keep_version_control
             && let Some(path) = listing.paths().find(|it| it.split('/').any(is_version_control))
         {
             bail!(
@@ -69,7 +77,7 @@ impl Publisher<'_> {
             );
         }
         // A writer that comes later, or that is between two files now, changes what a second listing shows.
-        if self.source.expect_hash.is_none() && !self.source.unchecked {
+        if source.expect_hash.is_none() && !source.unchecked {
             ensure!(
                 listing.files().next().is_some(),
                 "it has no files. --unchecked publishes it all the same"
@@ -77,31 +85,31 @@ impl Publisher<'_> {
             listing.check_finished().context("it may not be whole. --unchecked takes that risk")?;
             writers::check_files(listing.files())?;
         }
-        let build = choices.read(listing, report)?;
-        stray_keys::check_build(self.fleet, self.client, build.listing().files())?;
+        let build = self.read(listing, report)?;
+        stray_keys::check_build(owner, build.listing().files())?;
         if let [first, ..] = build.omitted() {
             let links = counted(build.omitted().len() as u64, "outward link");
             note!("Left out {links}, such as {first:?}");
         }
         let (hash, size) = (ObjectId(build.id().0), build.size());
-        if let Some(expected) = self.source.expect_hash {
+        if let Some(expected) = source.expect_hash {
             ensure!(hash == expected, "it is the build {hash}, and {expected} was expected");
         }
-        if let Some(expected) = self.source.expect_size {
+        if let Some(expected) = source.expect_size {
             ensure!(size == expected, "it has {size} bytes, and {expected} were expected");
         }
-        if self.source.expect_hash.is_none() {
+        if source.expect_hash.is_none() {
             build.listing().check_unchanged().context(STILL_WRITTEN)?;
         }
         Ok(build)
     }
 
     /// Fails unless the build is still what its folder holds. Patches have read earlier builds' bytes there too.
-    pub(super) fn check_unchanged(&self, build: &Build, choices: &FolderOptions) -> Result<()> {
+    pub(super) fn check_unchanged(&self, source: &Source, build: &Build) -> Result<()> {
         // With a hash to go by, its files' times don't matter.
         let has_same_bytes = || {
-            let folder = self.source.folder().filter(|_| self.source.expect_hash.is_some());
-            let again = folder.and_then(|folder| choices.scan(folder, &|_, _, _| {}).ok());
+            let folder = source.folder().filter(|_| source.expect_hash.is_some());
+            let again = folder.and_then(|folder| self.scan(folder, &|_, _, _| {}).ok());
             again.is_some_and(|again| again.id() == build.id())
         };
         match build.listing().check_unchanged() {
@@ -109,6 +117,13 @@ impl Publisher<'_> {
             outcome => outcome.context(STILL_WRITTEN),
         }
     }
+}
+
+/// The canonical form of a path whose last folders may not exist yet.
+fn resolve(path: &Path) -> io::Result<PathBuf> {
+    let path = std::path::absolute(path)?;
+    let existing = path.ancestors().find(|it| it.exists()).expect("the root exists");
+    Ok(existing.canonicalize()?.join(path.strip_prefix(existing).expect("it is an ancestor")))
 }
 
 fn is_version_control(name: &str) -> bool {

@@ -2,7 +2,9 @@
 
 mod download;
 mod earlier;
+mod export;
 mod folder;
+mod import;
 mod patches;
 mod prefetch;
 mod product;
@@ -11,24 +13,28 @@ mod summary;
 mod upload;
 
 use std::path::Path;
-use std::sync::Mutex;
+use std::sync::{Arc, Mutex};
 use std::thread;
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
 use jiff::Timestamp;
-use tidecast_builds::{Build, Gatherer, Index, Part, Product, Release, Report, Task};
+use tidecast_builds::{Build, Contents, Gatherer, Index, Part, Product, Release, Report, Task};
 use tidecast_edge::admin::{Basis, Client, PublishOptions, Published};
 use tidecast_fleet::HELD;
 use tidecast_wire::ids::Name;
 
-use self::earlier::{Own, Shelf};
+use self::earlier::{Known, Own, Shelf};
+pub use self::export::Exporter;
+pub use self::import::Import;
 use self::prefetch::{Opened, Prefetch};
 pub use self::product::SetProduct;
 use self::spool::Spool;
 use self::summary::{Download, Summary};
+use self::upload::Uploader;
 use crate::meter::Meter;
 use crate::source::{Source, cant_write};
+use crate::stray_keys::Owner;
 use crate::titles::now;
 use crate::{FleetOption, note};
 
@@ -79,8 +85,40 @@ struct Packed<'a> {
     release: Release<'a>,
     index: Index,
     basis: Option<Basis>,
-    patches: Vec<Download>,
-    rollbacks: Vec<Download>,
+    patches: Patches,
+}
+
+/// The patches between a new build and its bases.
+#[derive(Default)]
+struct Patches {
+    forward: Vec<Download>,
+    back: Vec<Download>,
+}
+
+impl Patches {
+    /// Makes those for one base, which is `known` if it has been published.
+    fn make(
+        &mut self,
+        release: &mut Release,
+        (from, old): (String, &Arc<Contents>),
+        known: Option<Known>,
+    ) -> Result<()> {
+        match known {
+            // Neither its name nor its bytes may get out with this build.
+            Some(known) if known.is_held => release.come_after(&known.index),
+            Some(known) => {
+                release.follow(&known.index);
+                // A preload may be out on one branch, and still a secret on another.
+                if known.is_current && known.index.full.key.is_none() {
+                    let bytes = release.patch_back_to(old, &known.name)?;
+                    self.back.push(Download { build: from.clone(), bytes });
+                }
+            }
+            None => {}
+        }
+        self.forward.push(Download { build: from, bytes: release.patch_from(old)? });
+        Ok(())
+    }
 }
 
 impl FolderOptions {
@@ -114,19 +152,14 @@ impl FolderOptions {
 
 impl Publisher<'_> {
     pub fn run(&self, choices: &FolderOptions, json: bool) -> Result<()> {
-        let summary = self.publish(choices);
+        let summary = with_meter(|report| self.publish(choices, report));
         summary.with_context(|| format!("can't publish {}", self.source))?.print(json)
     }
 
-    fn publish(&self, choices: &FolderOptions) -> Result<Summary> {
-        let meter = Mutex::new(Meter::new());
-        let report: Report = &|task, done, total| {
-            if let Ok(mut meter) = meter.try_lock() {
-                meter.show(done, total, describe(task).into());
-            }
-        };
+    fn publish(&self, choices: &FolderOptions, report: Report) -> Result<Summary> {
         let stated = choices.product()?;
-        let build = self.read_folder(choices, report)?;
+        let build =
+            choices.read_folder(self.source, Owner::Fleet(self.fleet, self.client), report)?;
         let parent = self.source.spool_folder()?;
         let spool = Spool::new(&parent).with_context(|| cant_write(&parent))?;
         let shelf =
@@ -141,17 +174,20 @@ impl Publisher<'_> {
             Some(Own::OnlyHash) | None => shelf.bases(self.name, choices, report)?,
         };
         let is_repeat = own.is_some();
-        let Packed { release, index, basis, patches, rollbacks } = thread::scope(|scope| {
+        let Packed { release, index, basis, patches } = thread::scope(|scope| {
             let gatherer = Gatherer::new(&shelf, &build, spool.path());
             let prefetch = Prefetch::start(scope, gatherer, (bases, !choices.preload));
             self.pack((&build, own), (&shelf, prefetch), choices, (spool.path(), report))
         })?;
         let preview = shelf.preview(self.name)?.unwrap_or_else(|| index.preview());
-        let check = || self.check_unchanged(&build, choices);
+        let check = || choices.check_unchanged(self.source, &build);
         check()?;
+        let Self { client, name, options, .. } = *self;
+        let holds = (choices.hold || choices.preload) && options.release_at.is_none();
+        let uploader = Uploader { client, name, options, holds, is_preload: choices.preload };
         let upload = || -> Result<_> {
             let (published, mut sent) =
-                self.upload((&release, &index, &preview), (choices, basis), spool.path(), check)?;
+                uploader.upload((release.parts(), &index, &preview), basis, spool.path(), check)?;
             if is_repeat {
                 if !choices.no_patches {
                     sent.extend(self.mend_later_patches(&build, (&shelf, spool.path()), report));
@@ -162,7 +198,7 @@ impl Publisher<'_> {
             Ok(published)
         };
         let published = (!choices.dry_run).then(upload).transpose()?;
-        published.iter().filter(|_| self.holds(choices)).for_each(|it| self.report_hold(it));
+        published.iter().filter(|_| holds).for_each(|it| self.report_hold(it));
         Ok(Summary {
             name: self.name.clone(),
             product: shelf.product.clone(),
@@ -170,9 +206,10 @@ impl Publisher<'_> {
             bytes: build.size(),
             files: build.files(),
             full_bytes: index.full.length,
-            patches,
-            rollbacks,
+            patches: patches.forward,
+            rollbacks: patches.back,
             published,
+            exported: None,
         })
     }
 
@@ -193,7 +230,7 @@ impl Publisher<'_> {
             None if choices.preload => Release::encrypted(named, build, spool, report)?,
             None => Release::new(named, build, spool, report)?,
         };
-        let (mut patches, mut rollbacks, mut considered) = (Vec::new(), Vec::new(), Vec::new());
+        let (mut patches, mut considered) = (Patches::default(), Vec::new());
         for Opened { name: from, known, contents } in &mut prefetch {
             let old = match contents.with_context(|| format!("can't get {from}")) {
                 // A build can be published again without its patches.
@@ -212,20 +249,8 @@ impl Publisher<'_> {
                 considered.push((from, old.id()));
                 continue;
             }
-            match known {
-                // Neither its name nor its bytes may get out with this build.
-                Some(known) if known.is_held => release.come_after(&known.index),
-                Some(known) => {
-                    release.follow(&shelf.within_product(&known));
-                    // A preload may be out on one branch, and still a secret on another.
-                    if known.is_current && known.index.full.key.is_none() {
-                        let bytes = release.patch_back_to(&old, &known.name)?;
-                        rollbacks.push(Download { build: from.clone(), bytes });
-                    }
-                }
-                None => {}
-            }
-            patches.push(Download { build: from, bytes: release.patch_from(&old)? });
+            let known = known.map(|known| Known { index: shelf.within_product(&known), ..known });
+            patches.make(&mut release, (from, &old), known)?;
         }
         let index = match own {
             Some(Own::Index(index)) => index,
@@ -255,10 +280,10 @@ impl Publisher<'_> {
                 let patch = index.patches.iter().find(|it| (it.from, it.to) == (from, to))?;
                 Some(Download { build: name.clone(), bytes: Some(patch.part.length) })
             };
-            patches.extend(download(id, index.build));
-            rollbacks.extend(download(index.build, id));
+            patches.forward.extend(download(id, index.build));
+            patches.back.extend(download(index.build, id));
         }
-        Ok(Packed { basis: prefetch.basis_for(&release), release, index, patches, rollbacks })
+        Ok(Packed { basis: prefetch.basis_for(&release), release, index, patches })
     }
 
     /// A build from before products keeps its index, so the fleet notes the product that it is published again with.
@@ -293,6 +318,16 @@ impl Publisher<'_> {
             ),
         }
     }
+}
+
+/// Shows how far the reading and packing of `work` have come.
+fn with_meter<T>(work: impl FnOnce(Report) -> T) -> T {
+    let meter = Mutex::new(Meter::new());
+    work(&|task, done, total| {
+        if let Ok(mut meter) = meter.try_lock() {
+            meter.show(done, total, describe(task).into());
+        }
+    })
 }
 
 fn describe(task: Task) -> &'static str {

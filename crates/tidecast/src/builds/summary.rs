@@ -23,6 +23,17 @@ pub struct Summary {
     /// The index, unless this was a dry run.
     #[serde(flatten)]
     pub published: Option<Published>,
+    /// In its place for an export.
+    #[serde(flatten)]
+    pub exported: Option<Exported>,
+}
+
+#[derive(Serialize)]
+pub struct Exported {
+    pub repeated: bool,
+    pub state: String,
+    pub mirror_key: String,
+    pub bundle: String,
 }
 
 /// A patch between this build and another.
@@ -38,10 +49,11 @@ impl Summary {
         if json {
             return print_json(self);
         }
-        let news = match &self.published {
+        let repeated = self.published.as_ref().map(|it| it.repeated);
+        let news = match repeated.or(self.exported.as_ref().map(|it| it.repeated)) {
             None => "Not published",
-            Some(published) if published.repeated => "Published before",
-            Some(_) => "Published",
+            Some(true) => "Published before",
+            Some(false) => "Published",
         };
         let files = counted(self.files as u64, "file");
         note!("{news}: {} in {files}, of the product {}", DecimalBytes(self.bytes), self.product);
@@ -52,6 +64,9 @@ impl Summary {
         line("install".into(), None);
         self.patches.iter().for_each(|it| line(format!("update from {}", it.build), it.bytes));
         self.rollbacks.iter().for_each(|it| line(format!("go back to {}", it.build), it.bytes));
+        if let Some(Exported { state, mirror_key, bundle, .. }) = &self.exported {
+            note!("It is {state}. Fleets import {bundle}, and launchers need the key {mirror_key}");
+        }
         Ok(say!("{}  {}", self.build, self.name)?)
     }
 }

@@ -5,24 +5,32 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
-use tidecast_builds::{Index, Part, Release};
+use tidecast_builds::{Index, Part};
 use tidecast_edge::admin::{
-    self, Basis, BuildIndex, PublishOptions, Published, TitleStatus, Upload,
+    self, Basis, BuildIndex, Client, PublishOptions, Published, TitleStatus, Upload,
 };
 use tidecast_fleet::HELD;
 use tidecast_wire::ids::Name;
 
-use super::{FolderOptions, Publisher};
 use crate::titles::{check_taken, put};
 
-impl Publisher<'_> {
+pub(super) struct Uploader<'a> {
+    pub client: &'a Client,
+    pub name: &'a Name,
+    pub options: PublishOptions,
+    /// Whether the build waits for a branch.
+    pub holds: bool,
+    pub is_preload: bool,
+}
+
+impl Uploader<'_> {
     /// A repeat keeps the `index` that it had, and checks or mends the titles that this lists.
     /// The full title is sent without what it shares with any `basis`.
     /// `last_check` comes before the step that binds the name. It also returns the parts that it sent.
     pub(super) fn upload(
         &self,
-        (release, index, keyless): (&Release, &Index, &Index),
-        (choices, basis): (&FolderOptions, Option<Basis>),
+        (parts, index, keyless): (&[(Part, PathBuf)], &Index, &Index),
+        basis: Option<Basis>,
         spool: &Path,
         last_check: impl Fn() -> Result<()>,
     ) -> Result<(Published, BTreeSet<Name>)> {
@@ -33,10 +41,10 @@ impl Publisher<'_> {
         {
             return Err(admin::Error::NameTaken { name, object }.into());
         }
-        let hold = self.holds(choices);
+        let hold = self.holds;
         let release_at = self.options.release_at.or((hold && old.is_none()).then_some(HELD));
         let named = [&index.full].into_iter().chain(index.patches.iter().map(|patch| &patch.part));
-        let preview = self.name.preview().filter(|_| choices.preload);
+        let preview = self.name.preview().filter(|_| self.is_preload);
         let named = BTreeSet::from_iter(named.map(|part| part.name()).chain(preview.clone()));
         let mut sent = BTreeSet::from_iter(preview.clone());
         let send = |(part, path): &(Part, PathBuf), release_at: Option<u64>| {
@@ -44,10 +52,15 @@ impl Publisher<'_> {
             let release_at = release_at.filter(|_| part.owner == *self.name && part.key.is_none());
             let options = PublishOptions { release_at, ..self.options };
             let basis = basis.clone().filter(|_| *part == index.full);
-            put(self.client, Upload { path, expected: None, basis }, &part.name(), options)
+            put(
+                self.client,
+                Upload { path, expected: Some(part.object), basis },
+                &part.name(),
+                options,
+            )
         };
         let mut confirmed = Vec::new();
-        for part in release.parts().iter().filter(|it| named.contains(&it.0.name())) {
+        for part in parts.iter().filter(|it| named.contains(&it.0.name())) {
             let outcome = send(part, release_at);
             confirmed.extend(outcome.is_ok().then_some(part));
             check_taken(outcome)?;
@@ -74,9 +87,5 @@ impl Publisher<'_> {
         let published = put_index(index, self.name, release_at)??;
         send_lost(None).context("the build is listed, but the edges have lost a part of it")?;
         Ok((published, sent))
-    }
-
-    pub(super) fn holds(&self, choices: &FolderOptions) -> bool {
-        (choices.hold || choices.preload) && self.options.release_at.is_none()
     }
 }

@@ -6,11 +6,11 @@ use std::sync::mpsc::Sender;
 
 use anyhow::{Context, Result, anyhow, bail};
 use tidecast_builds::{
-    self as builds, InPlaceSink, Install, InstallControl, InstallProgress, Plan, Replaced,
+    self as builds, BuildId, InPlaceSink, Install, InstallControl, InstallProgress, Plan, Replaced,
 };
 use tidecast_console::{
-    Control, Download, Error, Event, FileSink, ObjectId, Options, Progress, SinkError, Summary,
-    open_old_version,
+    Control, Download, Error, Event, FileSink, Mirror, MirrorError, ObjectId, Options, Progress,
+    SinkError, Summary, open_old_version,
 };
 
 use super::Get;
@@ -71,10 +71,25 @@ pub struct Got {
 }
 
 impl Job {
-    pub fn new(way: Way, options: Options, get: &Get) -> Result<Self> {
+    /// With no options, it must install from the mirror.
+    pub fn new(
+        way: Way,
+        (options, mirror): (Option<Options>, Option<Mirror>),
+        get: &Get,
+    ) -> Result<Self> {
         let sockets = &tidecast_fabric::FabricSockets;
         if matches!(way, Way::Folder | Way::Preload | Way::Plan) {
-            let mut install = Install::new(options).with_sockets(sockets);
+            let mut install = match (options, mirror) {
+                (Some(options), None) => Install::new(options),
+                (Some(options), Some(mirror)) => Install::new(options).with_mirror(mirror),
+                (None, mirror) => {
+                    Install::from_mirror(mirror.expect("clap demands it"), get.name.clone())
+                }
+            };
+            install = install.with_sockets(sockets);
+            if let Some(hash) = get.expect_hash {
+                install = install.expect_build(BuildId(hash.0));
+            }
             if get.wait {
                 install = install.outwaiting_expiry();
             }
@@ -89,7 +104,11 @@ impl Job {
             }
             return Ok(Self::Install(way, install.into()));
         }
+        let options = options.expect("only a fleet has single files");
         let mut download = Download::new(options).with_sockets(sockets);
+        if let Some(hash) = get.expect_hash {
+            download = download.expect_hash(hash);
+        }
         if get.wait {
             download = download.outwaiting_expiry();
         }
@@ -159,6 +178,10 @@ impl Job {
                 tell(News::Started);
                 match download.run(&mut sink, events) {
                     Err(_) if sink.may_be_build() => Ok(Outcome::Instead(Way::Folder)),
+                    // A build's hash is not that of its index.
+                    Err(Error::UnexpectedHash { .. }) if way == Way::FileUnlessBuild => {
+                        Ok(Outcome::Instead(Way::Folder))
+                    }
                     // A file of the same length is likely to be the title, with some damage.
                     Err(Error::Sink(SinkError::DiskFull { needed }))
                         if output.metadata().is_ok_and(|old| Some(old.len()) == sink.length) =>
@@ -271,6 +294,12 @@ fn with_advice(error: builds::Error) -> anyhow::Error {
             "{error}. If it is the same game, have its studio run `tidecast set-product` for both, or add --replace. \
              If not, choose another folder"
         ),
+        builds::Error::Download(Error::Mirror(MirrorError::NotTrusted)) => {
+            anyhow!("{error}: give --expect-hash, --mirror-key or --trust-mirror")
+        }
+        builds::Error::Download(Error::Mirror(MirrorError::NeedsPin)) => {
+            anyhow!("{error}: give --expect-hash, or use https://")
+        }
         builds::Error::DiskFull { .. } => make_room(error),
         _ => error.into(),
     }

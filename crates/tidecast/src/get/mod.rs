@@ -1,6 +1,7 @@
 //! `tidecast get`: the console library under a progress bar.
 
 mod job;
+mod mirror;
 mod plan;
 mod unless_build;
 
@@ -19,9 +20,10 @@ use tidecast_edge::admin::Client;
 use tidecast_net::Network;
 use tidecast_trust::units::{Rate, Size, Span};
 use tidecast_trust::{ConsoleProfile, FleetDir};
-use tidecast_wire::ids::ConsoleId;
+use tidecast_wire::ids::{ConsoleId, ObjectId};
 
 use self::job::{Handle, Job, News, Outcome, View, Way};
+use self::mirror::{FollowedMirror, MirrorOptions};
 use crate::interrupt::Interrupt;
 use crate::logging::LogOptions;
 use crate::meter::Meter;
@@ -56,6 +58,9 @@ pub struct Get {
     /// Fail unless the build is of this product, as `publish` printed it. A folder with no record is taken for it
     #[arg(long, conflicts_with_all = ["in_place", "reuse"])]
     product: Option<tidecast_builds::Product>,
+    /// Fail unless the build or the file has this hash, as `publish` printed it
+    #[arg(long, value_name = "HASH")]
+    expect_hash: Option<ObjectId>,
     /// Delete the game that the folder holds, even if it is of another product
     #[arg(long, conflicts_with = "in_place")]
     replace: bool,
@@ -70,7 +75,7 @@ pub struct Get {
     #[arg(long, conflicts_with_all = ["token_file", "console"])]
     early: bool,
     /// The fleet's folder, from which to take the profile and issue a token
-    #[arg(long, value_name = "DIR", required_unless_present = "profile")]
+    #[arg(long, value_name = "DIR", required_unless_present_any = ["profile", "mirror"])]
     fleet: Option<PathBuf>,
     /// A console.toml, for a machine that doesn't have the fleet's folder
     #[arg(long, value_name = "FILE", conflicts_with = "fleet", requires = "token_file")]
@@ -101,6 +106,8 @@ pub struct Get {
     wait: bool,
     #[command(flatten)]
     log: LogOptions,
+    #[command(flatten)]
+    mirror: MirrorOptions,
 }
 
 impl Get {
@@ -118,7 +125,7 @@ impl Get {
             );
         }
         self.log.start()?;
-        let mut tokens = self.tokens()?;
+        let (mut tokens, mut mirror) = (self.tokens()?, self.mirror.open()?);
         // A title has no audience before its release.
         self.unicast_only |= matches!(tokens, Tokens::Passes(..));
         // To leave while a file is being written in place would leave it as neither version.
@@ -127,15 +134,18 @@ impl Get {
         let mut way = match (is_folder, self.in_place) {
             _ if self.preload => Way::Preload,
             _ if self.dry_run => Way::Plan,
-            _ if self.product.is_some() => Way::Folder,
+            _ if self.product.is_some() || !self.has_fleet() => Way::Folder,
             (true, _) => Way::Folder,
             (false, true) => Way::InPlace,
             (false, false) => Way::FileUnlessBuild,
         };
         let (got, took) = loop {
-            match self.try_by(way, &interrupt, &mut tokens)? {
+            match self.try_by(way, &interrupt, (&mut tokens, &mut mirror))? {
                 (Outcome::Got(got), took) => break (got, took),
                 (Outcome::Planned(plan), _) => return Ok(say!("{}", plan::describe(&plan))?),
+                (Outcome::Instead(_), _) if !self.has_fleet() => {
+                    bail!("what the mirror has as {:?} is no build", self.name.as_str())
+                }
                 (Outcome::Instead(_), _) if self.product.is_some() => {
                     bail!("{:?} is a single file, which has no product", self.name.as_str())
                 }
@@ -143,7 +153,7 @@ impl Get {
             }
         };
         note!(
-            "{} {} in {:.1?}: {} came by multicast and {} by unicast",
+            "{} {} in {:.1?}: {}",
             DecimalBytes(if self.preload { got.progress.total_bytes } else { got.size }),
             match (self.preload, got.is_verified) {
                 (true, _) => "preloaded",
@@ -151,8 +161,7 @@ impl Get {
                 (false, false) => "updated",
             },
             took,
-            DecimalBytes(got.progress.multicast_bytes),
-            DecimalBytes(got.progress.unicast_bytes),
+            self.describe_origins(&got.progress),
         );
         say!("{}  {}", got.hash, self.output.display())?;
         tidecast_console::flush_reports();
@@ -163,17 +172,19 @@ impl Get {
         &self,
         way: Way,
         interrupt: &Interrupt,
-        tokens: &mut Tokens,
+        (tokens, mirror): (&mut Tokens, &mut Option<FollowedMirror>),
     ) -> Result<(Outcome, Duration)> {
-        let job = Job::new(way, self.options(tokens.token()?)?, self)?;
+        let options = self.has_fleet().then(|| self.options(tokens.token()?)).transpose()?;
+        let job = Job::new(way, (options, mirror.as_ref().map(|it| it.mirror.clone())), self)?;
         let control = job.handle(self.max_rate.map(|rate| rate.0));
         let (tell, news) = mpsc::channel();
         let output = self.output.clone();
         let run = move || drop(tell.send(News::Ended(job.run(&output, &tell))));
         thread::Builder::new().spawn(run).map_err(no_thread)?;
         let mut started = None;
-        let outcome =
-            self.watch(&control, (&news, &mut started), interrupt, tokens).inspect_err(|_| {
+        let outcome = self
+            .watch(&control, (&news, &mut started), interrupt, (tokens, mirror))
+            .inspect_err(|_| {
                 control.cancel();
                 await_end(&news, started.is_some());
             });
@@ -190,12 +201,30 @@ impl Get {
         })
     }
 
+    fn describe_origins(&self, progress: &Progress) -> String {
+        let Progress { multicast_bytes, unicast_bytes, mirror_bytes, .. } = *progress;
+        let [multicast, unicast, mirror] =
+            [multicast_bytes, unicast_bytes - mirror_bytes, mirror_bytes].map(DecimalBytes);
+        match (self.has_fleet(), mirror_bytes) {
+            (false, _) => format!("{mirror} came from the mirror"),
+            (true, 0) => format!("{multicast} came by multicast and {unicast} by unicast"),
+            (true, _) => format!(
+                "{multicast} came by multicast, {unicast} by unicast and {mirror} from the mirror"
+            ),
+        }
+    }
+
+    fn has_fleet(&self) -> bool {
+        self.fleet.is_some() || self.profile.is_some()
+    }
+
     fn fleet(&self) -> Result<FleetDir> {
         Ok(FleetDir::open(self.fleet.as_ref().expect("clap demands one or the other"))?)
     }
 
     fn tokens(&self) -> Result<Tokens> {
         Ok(match &self.token_file {
+            _ if !self.has_fleet() => Tokens::Unneeded,
             Some(path) => Tokens::File(TokenFile::open(path)?),
             None if self.early || !self.fleet()?.has_token_key() => {
                 Tokens::Passes(Client::new(&self.fleet()?)?.into(), rand::random())
@@ -227,7 +256,7 @@ impl Get {
         control: &Handle,
         (news, started): (&Receiver<News>, &mut Option<Instant>),
         interrupt: &Interrupt,
-        tokens: &mut Tokens,
+        (tokens, mirror): (&mut Tokens, &mut Option<FollowedMirror>),
     ) -> Result<(Outcome, Duration)> {
         let has_passes = matches!(tokens, Tokens::Passes(..));
         let (mut meter, mut wait) = (Meter::new(), None);
@@ -236,6 +265,9 @@ impl Get {
             let news = news.recv_timeout(TICK);
             if let Some(token) = tokens.renewal(news.as_ref().ok()) {
                 control.renew_token(token);
+            }
+            if let Some(Err(error)) = mirror.as_mut().map(FollowedMirror::follow) {
+                meter.say(&format!("Going on with the last headers: {error:#}"));
             }
             match news {
                 Ok(News::Event(Event::TokenExpiring { .. })) if has_passes => {}
@@ -269,6 +301,10 @@ impl Get {
                 }
                 Ok(News::Event(Event::Release { left, .. })) => {
                     meter.say(&format!("The title is released in {}", HumanDuration(left)))
+                }
+                Ok(News::Event(Event::Waiting(why @ Wait::Mirror(_)))) if wait != Some(why) => {
+                    meter.say(&format!("Trying again: {why}"));
+                    (wait, refusal) = (Some(why), None);
                 }
                 Ok(News::Event(Event::Waiting(why))) => (wait, refusal) = (Some(why), None),
                 Ok(News::Event(Event::Connected(_))) => {
@@ -313,6 +349,9 @@ impl Get {
                 _ if self.preload && refusal == Some(Refusal::UnknownTitle) => {
                     "it is neither a preload, nor a branch that is set to move to one".into()
                 }
+                _ if !self.has_fleet() && refusal.is_none() && wait.is_none() => {
+                    "from the mirror".into()
+                }
                 (false, false) => describe(&progress, refusal, wait),
             };
             let patience = match refusal {
@@ -356,6 +395,8 @@ fn await_end(news: &Receiver<News>, mut has_started: bool) {
 
 /// Where the download's tokens come from.
 enum Tokens {
+    /// It has only a mirror.
+    Unneeded,
     File(TokenFile),
     Issued(Box<FleetDir>, ConsoleId),
     Passes(Box<Client>, u32),
@@ -364,6 +405,7 @@ enum Tokens {
 impl Tokens {
     fn token(&self) -> Result<String> {
         Ok(match self {
+            Self::Unneeded => String::new(),
             Self::File(file) => file.token().to_owned(),
             Self::Issued(fleet, console) => fleet.token_issuer()?.issue(console, OWN_TOKEN_LIFE),
             Self::Passes(client, serial) => client.pass(*serial)?,
@@ -374,6 +416,7 @@ impl Tokens {
     fn renewal(&mut self, news: Option<&News>) -> Option<String> {
         match (&mut *self, news) {
             (Self::Passes(..), Some(News::Event(Event::TokenExpiring { .. }))) => self.token().ok(),
+            (Self::Unneeded, _) => None,
             (Self::File(file), _) => file.changed(),
             (_, Some(News::Event(Event::Refused { reason, retry_after: Some(_) }))) => {
                 reason.filter(|reason| reason.needs_another_token()).and_then(|_| self.token().ok())

@@ -7,20 +7,22 @@
 
 use std::fs;
 use std::io::Read;
+use std::path::PathBuf;
+use std::rc::Rc;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Error, Result, anyhow, bail, ensure};
 use indicatif::DecimalBytes;
-use reqwest::blocking::Response;
-use reqwest::{StatusCode, Url, header};
+use tidecast_http::{Authorities, Client, Request, Response, StatusCode, Url, header};
 
-use super::client::{Client, Failure};
 use super::response::Head;
 use super::spool::{Spool, Version};
 use super::{CHUNK, Source, VOUCH, check_length, page};
 use crate::meter::Meter;
 
+/// A server that sends nothing for this long is asked again.
+const SILENCE: Duration = Duration::from_secs(20);
 /// The pause between attempts that get no further doubles from the first to the second.
 const PAUSE: (Duration, Duration) = (Duration::from_millis(250), Duration::from_secs(4));
 /// The longest `Retry-After` that is waited for.
@@ -33,10 +35,22 @@ const OVERLAP: u64 = 64 << 10;
 const MAX_COPIES: usize = 3;
 
 pub struct Download<'a> {
-    client: Client,
+    client: Rc<Client>,
     url: &'a Url,
     source: &'a Source,
     has_let_it_settle: bool,
+}
+
+enum Failure {
+    /// Another attempt may do better, after at least this long.
+    Passing(Error, Duration),
+    Lasting(Error),
+}
+
+impl From<Error> for Failure {
+    fn from(error: Error) -> Self {
+        Self::Lasting(error)
+    }
 }
 
 /// How an attempt ended well.
@@ -55,7 +69,13 @@ impl<'a> Download<'a> {
             url.scheme() == "https" || has_hash,
             "anyone on the path can change what http:// gives: use https://, or give --expect-hash"
         );
-        Ok(Self { client: Client::new(source)?, url, source, has_let_it_settle: false })
+        let own = |path: &PathBuf| {
+            let pem = tidecast_trust::read_text(path)?;
+            Authorities::from_pem(pem.as_bytes())
+                .with_context(|| format!("can't use {}", path.display()))
+        };
+        let authorities = source.ca_file.as_ref().map(own).transpose()?.unwrap_or_default();
+        Ok(Self { client: Client::new(authorities)?.into(), url, source, has_let_it_settle: false })
     }
 
     /// Names its spool. With a hash, a mirror or a signed URL that has been renewed resumes too.
@@ -143,9 +163,11 @@ impl<'a> Download<'a> {
 
     fn attempt(&mut self, spool: &mut Spool, meter: &mut Meter) -> Result<Ending, Failure> {
         let (from, was_whole) = (self.resumable_from(spool), spool.is_whole());
-        let mut response = self.ask(from, spool.version().validator.as_deref())?;
+        let response = self.ask(from, spool.version().validator.as_deref())?;
         let head = Head::of(&response);
-        match (response.status(), from) {
+        let (status, client) = (response.status(), self.client.clone());
+        let mut response = response.into_reader(&client);
+        match (status, from) {
             (StatusCode::OK, Some(_))
                 if was_whole && head.is_whole() && self.version(&head) == *spool.version() =>
             {
@@ -201,7 +223,7 @@ impl<'a> Download<'a> {
         Ok(Ending::Fetched)
     }
 
-    fn ask(&mut self, from: Option<u64>, validator: Option<&str>) -> Result<Response, Failure> {
+    fn ask(&self, from: Option<u64>, validator: Option<&str>) -> Result<Response, Failure> {
         let range = from.map(|from| format!("bytes={from}-"));
         // With a hash, any mirror's bytes will do, whatever it calls their version.
         let validator = validator.filter(|_| from.is_some() && self.source.expect_hash.is_none());
@@ -214,7 +236,10 @@ impl<'a> Download<'a> {
         for (name, value) in fields.into_iter().filter_map(|(name, value)| Some((name, value?))) {
             headers.insert(name, value.parse().context("the source's version is not valid")?);
         }
-        self.client.get(self.url.clone(), headers)
+        let (url, credentials) = (self.url.clone(), header::HeaderMap::new());
+        let allows_http = self.source.expect_hash.is_some();
+        let request = Request { url, headers, credentials, allows_http, patience: SILENCE };
+        self.client.block_on(self.client.get(request)).map_err(unanswered)
     }
 
     fn version(&self, head: &Head) -> Version {
@@ -262,7 +287,7 @@ impl<'a> Download<'a> {
 
     fn receive(
         &self,
-        body: &mut Response,
+        body: &mut impl Read,
         spool: &mut Spool,
         meter: &mut Meter,
     ) -> Result<(), Failure> {
@@ -291,11 +316,23 @@ impl<'a> Download<'a> {
 }
 
 /// Whether a body that starts at `from` has the bytes that the spool holds from there.
-fn repeats(body: &mut Response, spool: &Spool, from: u64) -> Result<bool, Failure> {
+fn repeats(body: &mut impl Read, spool: &Spool, from: u64) -> Result<bool, Failure> {
     let held = spool.read(from, OVERLAP)?;
     let mut repeated = vec![0; held.len()];
     body.read_exact(&mut repeated).map_err(broken_off)?;
     Ok(repeated == held)
+}
+
+fn unanswered(error: tidecast_http::Error) -> Failure {
+    use tidecast_http::Error::{Certificate, Connection, Redirect, Setup, Silent};
+    match error {
+        Connection(_) | Silent => Failure::Passing(error.into(), Duration::ZERO),
+        Certificate(_) => {
+            let advice = "the server is not trusted (--ca-file names a private authority)";
+            Error::from(error).context(advice).into()
+        }
+        Redirect | Setup(_) => Error::from(error).into(),
+    }
 }
 
 fn refused(status: StatusCode, retry_after: Option<Duration>) -> Failure {

@@ -3,12 +3,10 @@
 //! Edges prove each block against the whole object's hash, so all of it must be read before any is
 //! sent. What is not a regular file is therefore copied to the spool folder first.
 
-mod client;
 mod http;
 mod page;
 mod response;
 mod spool;
-mod tunnel;
 pub mod writers;
 
 use std::fs::{self, File};
@@ -19,7 +17,7 @@ use std::{env, fmt};
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
-use reqwest::Url;
+use tidecast_http::Url;
 use tidecast_trust::units::Span;
 use tidecast_wire::ids::ObjectId;
 use tidecast_wire::layout::MAX_OBJECT_BYTES;

@@ -1,6 +1,6 @@
 //! Notices what servers send with the status 200 in place of a file.
 
-use reqwest::Url;
+use tidecast_http::Url;
 
 use super::response::Head;
 

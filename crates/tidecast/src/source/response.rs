@@ -3,8 +3,8 @@
 use std::time::{Duration, SystemTime};
 
 use headers::{ContentRange, Date, Header, HeaderMapExt, LastModified};
-use reqwest::blocking::Response;
-use reqwest::header::{self, HeaderName};
+use tidecast_http::Response;
+use tidecast_http::header::{self, HeaderName};
 
 pub struct Head {
     /// The URL that answered, without its query. An entity tag only tells apart the versions of one

@@ -13,21 +13,25 @@ use tidecast_trust::KeySearch;
 
 use crate::FleetOption;
 
+/// Whose keys are looked for, besides any that Tidecast has made.
+#[derive(Clone, Copy)]
+pub enum Owner<'a> {
+    Fleet(&'a FleetOption, &'a Client),
+    /// With its folder, which may not exist yet.
+    Export(&'a Path),
+}
+
 /// Fails if a file has such a key.
 pub fn check_file(fleet: &FleetOption, client: &Client, file: &Path) -> Result<()> {
-    match find(fleet, client, [file.into()])? {
+    match find(Owner::Fleet(fleet, client), [file.into()])? {
         Some((_, key)) => bail!("it holds {key}, which every player would get"),
         None => Ok(()),
     }
 }
 
 /// Fails if any file of a build has such a key.
-pub fn check_build(
-    fleet: &FleetOption,
-    client: &Client,
-    files: impl Iterator<Item = PathBuf>,
-) -> Result<()> {
-    match find(fleet, client, files)? {
+pub fn check_build(owner: Owner, files: impl Iterator<Item = PathBuf>) -> Result<()> {
+    match find(owner, files)? {
         Some((file, key)) => {
             bail!("{file:?} holds {key}, which every player would get. Take it out of the build")
         }
@@ -36,11 +40,13 @@ pub fn check_build(
 }
 
 fn find(
-    fleet: &FleetOption,
-    client: &Client,
+    owner: Owner,
     files: impl IntoIterator<Item = PathBuf>,
 ) -> Result<Option<(PathBuf, &'static str)>> {
-    let empty = KeySearch::new(&fleet.open()?);
+    let empty = match owner {
+        Owner::Fleet(fleet, _) => KeySearch::new(&fleet.open()?),
+        Owner::Export(_) => KeySearch::default(),
+    };
     let search_file = |path: PathBuf| {
         unpack::search_file(&empty, &path).with_context(|| format!("can't read {}", path.display()))
     };
@@ -49,6 +55,7 @@ fn find(
     if let Some(file) = search.made_by_tidecast() {
         return Ok(Some((file.into(), "one of Tidecast's private keys")));
     }
+    let Owner::Fleet(_, client) = owner else { return Ok(None) };
     for (signature, file) in search.signatures() {
         if client.is_by_token_key(signature)? {
             return Ok(Some((file.into(), "a private key that signs this fleet's tokens")));

@@ -11,7 +11,6 @@ use std::os::unix::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex, PoisonError};
 
-use anyhow::{Context, Error, Result};
 use http::Uri;
 use hyper_rustls::{HttpsConnector, HttpsConnectorBuilder};
 use hyper_util::client::legacy::connect::HttpConnector;
@@ -24,14 +23,18 @@ use rustls::{ClientConfig, RootCertStore};
 use rustls_platform_verifier::BuilderVerifierExt;
 use tempfile::TempDir;
 use tokio::net::UnixListener;
-use tokio::runtime::{Builder, Runtime};
+use tokio::task::AbortHandle;
 use tower_service::Service;
+
+use crate::{Error, causes};
+
+type Result<T> = std::result::Result<T, Box<dyn std::error::Error>>;
 
 /// One connection to a URL's server. It ends when this is dropped.
 pub struct Tunnel {
-    runtime: Runtime,
-    folder: TempDir,
-    open_folder: File,
+    task: AbortHandle,
+    socket: PathBuf,
+    _folder: (TempDir, File),
     failure: Arc<Mutex<Option<Error>>>,
 }
 
@@ -42,53 +45,61 @@ pub fn proxy_for(url: &Url) -> Option<Intercept> {
 }
 
 impl Tunnel {
-    /// `authorities` vouch for an `https://` proxy, or else the system's do.
+    /// `authorities` vouch for an `https://` proxy, or else the system's do. Call it within a runtime.
     pub fn open(
         url: &Url,
         proxy: &Intercept,
         authorities: &[CertificateDer<'static>],
     ) -> Result<Self> {
-        let runtime = Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
         // Only its owner can enter it, and so use the proxy's password.
         let folder =
             tempfile::Builder::new().permissions(PermissionsExt::from_mode(0o700)).tempdir()?;
         let open_folder = File::open(&folder)?;
-        let tunnel = Self { runtime, folder, open_folder, failure: Arc::default() };
+        let socket = socket_in(&folder, &open_folder);
         let mut connect = Connect::new(proxy.uri().clone(), to_proxy(proxy, authorities)?);
         if let Some(password) = proxy.basic_auth() {
             connect = connect.with_auth(password.clone());
         }
-        let (origin, failure) =
-            (origin(url).context("its host is not valid")?, tunnel.failure.clone());
-        let entered = tunnel.runtime.enter();
-        let listener = UnixListener::bind(tunnel.socket())?;
-        tokio::spawn(async move {
+        let (origin, failure) = (origin(url).ok_or("its host is not valid")?, Arc::default());
+        let (listener, noted): (_, Arc<Mutex<_>>) =
+            (UnixListener::bind(&socket)?, Arc::clone(&failure));
+        let task = tokio::spawn(async move {
             let (mut near, _) = listener.accept().await?;
             match connect.call(origin).await {
                 Ok(far) => {
                     _ = tokio::io::copy_bidirectional(&mut near, &mut TokioIo::new(far)).await?
                 }
                 Err(error) => {
-                    *failure.lock().unwrap_or_else(PoisonError::into_inner) = Some(error.into())
+                    *noted.lock().unwrap_or_else(PoisonError::into_inner) =
+                        Some(Error::Connection(causes(&error)))
                 }
             }
             io::Result::Ok(())
         });
-        drop(entered);
-        Ok(tunnel)
+        Ok(Self { task: task.abort_handle(), socket, _folder: (folder, open_folder), failure })
     }
 
     pub fn socket(&self) -> PathBuf {
-        let path = self.folder.path().join("socket");
-        // A socket's path may have only about 100 bytes, and TMPDIR may take them all.
-        let short = |_| format!("/proc/self/fd/{}/socket", self.open_folder.as_raw_fd()).into();
-        SocketAddr::from_pathname(&path).map_or_else(short, |_| path)
+        self.socket.clone()
     }
 
     /// Why the proxy gave no tunnel, if it did not.
     pub fn failure(&self) -> Option<Error> {
         self.failure.lock().unwrap_or_else(PoisonError::into_inner).take()
     }
+}
+
+impl Drop for Tunnel {
+    fn drop(&mut self) {
+        self.task.abort();
+    }
+}
+
+fn socket_in(folder: &TempDir, open_folder: &File) -> PathBuf {
+    let path = folder.path().join("socket");
+    // A socket's path may have only about 100 bytes, and TMPDIR may take them all.
+    let short = |_| format!("/proc/self/fd/{}/socket", open_folder.as_raw_fd()).into();
+    SocketAddr::from_pathname(&path).map_or_else(short, |_| path)
 }
 
 fn to_proxy(

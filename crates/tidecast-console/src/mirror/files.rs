@@ -1,0 +1,300 @@
+//! Asks a mirror for its files, and makes sense of what comes instead.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicI64, AtomicU64, Ordering::Relaxed};
+use std::time::{Duration, SystemTime};
+
+use headers::{ContentRange, HeaderMapExt};
+use tidecast_http::{self as http, Client, HeaderMap, Request, Response, StatusCode, header};
+use tidecast_wire::mirror::{self, BranchFile, BranchFileError, HASHES, MARKER, MARKER_PATH};
+
+use super::{Access, Mirror, MirrorError};
+use crate::{Error, HashList, Layout, MirrorFault, Name, Refusal, SinkError, index_mark, lock};
+
+/// A body is paid for in pieces of this size, so that a low cap gives an even flow.
+const PIECE: usize = 16 << 10;
+/// How often a body that has used up its credit looks for more.
+const CREDIT_POLL: Duration = Duration::from_millis(10);
+
+/// The means of one attempt. Clones share their counts.
+#[derive(Clone)]
+pub(super) struct Files {
+    pub mirror: Mirror,
+    pub client: Arc<Client>,
+    pub flow: Arc<Flow>,
+    /// How long the mirror may send nothing.
+    pub patience: Duration,
+    /// Whether the last attempt may have met a cache's bad copy.
+    pub doubts_caches: bool,
+}
+
+/// Counts and limits the bytes of all of a download's requests.
+#[derive(Default)]
+pub(super) struct Flow {
+    pub received: AtomicU64,
+    /// Bodies are read only while this is above zero.
+    pub credit: AtomicI64,
+}
+
+pub(super) enum Failure {
+    Passing(Setback),
+    Lasting(Error),
+}
+
+/// A failure that another attempt may not have.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub(super) struct Setback {
+    pub fault: Option<MirrorFault>,
+    /// What an edge would have answered, if the mirror works and lacks only this title.
+    pub refusal: Option<Refusal>,
+    pub retry_after: Option<Duration>,
+}
+
+impl Files {
+    /// The index that a name stands for.
+    pub async fn index(&self, name: &Name, is_pinned: bool) -> Result<Vec<u8>, Failure> {
+        match self.branch_file(name, is_pinned).await {
+            Ok(file) => file.index.ok_or(Failure::Lasting(Error::Refused(Refusal::Withdrawn))),
+            Err(failure) => Err(match self.refusal_in(&failure).await {
+                Ok(Some(Refusal::UnknownTitle)) => Failure::Passing(Setback {
+                    refusal: Some(Refusal::UnknownTitle),
+                    ..Setback::default()
+                }),
+                Ok(refusal) => failure.with(refusal),
+                Err(of_marker) => of_marker,
+            }),
+        }
+    }
+
+    /// The hash list of a part of `owner`.
+    pub async fn hashes(&self, owner: &Name, layout: &Layout) -> Result<HashList, Failure> {
+        let path = format!("{}/{HASHES}", mirror::part_folder(owner, layout.object()));
+        let (mut bytes, length) = (Vec::new(), 32 * HashList::len_of(layout) as u64);
+        let fetched = async {
+            let body = self.ask(&path, 0..length, length).await?;
+            self.read(body, length, |piece| bytes.extend_from_slice(piece)).await
+        };
+        if let Err(failure) = fetched.await {
+            let failure = self.unless_withdrawn(owner, failure).await;
+            let refusal = self.refusal_in(&failure).await?;
+            return Err(failure.with(refusal));
+        }
+        let proven = HashList::prove(layout, bytes.as_chunks().0.into());
+        proven.map_err(|_| MirrorFault::WrongBytes.into())
+    }
+
+    /// Asks for a range of a file that has `length` bytes. The body starts so many bytes before the range.
+    pub async fn ask(
+        &self,
+        path: &str,
+        range: Range<u64>,
+        length: u64,
+    ) -> Result<(Response, u64), Failure> {
+        let mut headers = HeaderMap::new();
+        if range != (0..length) {
+            headers.typed_insert(headers::Range::bytes(range.clone()).expect("it is not empty"));
+        }
+        let response = self.get(&self.mirror.access(), path, headers).await?;
+        let (start, stated) = match response.headers().typed_get::<ContentRange>() {
+            Some(part) => (part.bytes_range().map_or(0, |bytes| bytes.0), part.bytes_len()),
+            None => (0, response.content_length()),
+        };
+        match start <= range.start && stated.is_none_or(|stated| stated == length) {
+            true => Ok((response, range.start - start)),
+            false if is_page(&response) => Err(MirrorFault::NotAMirror.into()),
+            false => Err(MirrorFault::WrongBytes.into()),
+        }
+    }
+
+    /// Gives `take` the first `length` bytes of what was [asked](Self::ask) for.
+    pub async fn read(
+        &self,
+        (mut response, skipped): (Response, u64),
+        length: u64,
+        mut take: impl FnMut(&[u8]),
+    ) -> Result<(), Failure> {
+        let (mut at, end) = (0, skipped + length);
+        while at < end {
+            let cut_short = match is_page(&response) {
+                true => MirrorFault::NotAMirror,
+                false => MirrorFault::WrongBytes,
+            };
+            let bytes = response.chunk().await?.ok_or(cut_short)?;
+            for piece in bytes[..bytes.len().min((end - at) as usize)].chunks(PIECE) {
+                self.pay_for(piece.len()).await;
+                take(&piece[piece.len().min(skipped.saturating_sub(at) as usize)..]);
+                at += piece.len() as u64;
+            }
+        }
+        Ok(())
+    }
+
+    /// A part that has gone may have been withdrawn, which its build's branch file then says.
+    pub async fn unless_withdrawn(&self, owner: &Name, failure: Failure) -> Failure {
+        if failure.as_refusal().is_none() {
+            return failure;
+        }
+        match self.branch_file(owner, true).await {
+            Ok(BranchFile { index: None, .. }) => {
+                Failure::Lasting(Error::Refused(Refusal::Withdrawn))
+            }
+            _ => failure,
+        }
+    }
+
+    /// What a failure says of one title. It says nothing if the mirror does not give its marker either.
+    async fn refusal_in(&self, failure: &Failure) -> Result<Option<Refusal>, Failure> {
+        let Some(refusal) = failure.as_refusal() else { return Ok(None) };
+        match self.small_file(&self.mirror.access(), MARKER_PATH, MARKER.len()).await {
+            Ok(marker) if marker == MARKER => Ok(Some(refusal)),
+            Ok(_) | Err(Failure::Passing(Setback { fault: Some(MirrorFault::Missing), .. })) => {
+                Err(MirrorFault::NotAMirror.into())
+            }
+            Err(failure) => Err(failure),
+        }
+    }
+
+    async fn branch_file(&self, name: &Name, is_pinned: bool) -> Result<BranchFile, Failure> {
+        // The URL may be renewed at any moment, so the one that is checked is the one that is asked.
+        let (access, keys) = (self.mirror.access(), &self.mirror.keys);
+        self.mirror.check_may_name_by(&access, is_pinned)?;
+        let bytes =
+            self.small_file(&access, &mirror::name_path(name), BranchFile::MAX_BYTES).await?;
+        let file = match BranchFile::read(&bytes, keys) {
+            Ok(file) => file,
+            Err(BranchFileError::Malformed) => return Err(MirrorFault::NotAMirror.into()),
+            Err(BranchFileError::Unsigned) => return Err(MirrorError::WrongKey.into()),
+        };
+        let is_index = |index: &Vec<u8>| index_mark::may_be(index.len() as u64);
+        if file.name != *name || !file.index.iter().all(is_index) {
+            return Err(MirrorFault::WrongBytes.into());
+        }
+        if !keys.is_empty() {
+            let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
+            let mut shared = lock(&self.mirror.shared);
+            let newest = shared.newest.entry(name.clone()).or_default();
+            if now >= file.expires || file.signed < *newest {
+                return Err(MirrorFault::Stale.into());
+            }
+            *newest = file.signed;
+        }
+        Ok(file)
+    }
+
+    async fn small_file(
+        &self,
+        access: &Access,
+        path: &str,
+        most: usize,
+    ) -> Result<Vec<u8>, Failure> {
+        let (mut response, mut bytes) = (self.get(access, path, HeaderMap::new()).await?, vec![]);
+        while let Some(more) = response.chunk().await? {
+            self.pay_for(more.len()).await;
+            bytes.extend_from_slice(&more);
+            if bytes.len() > most {
+                return Err(MirrorFault::NotAMirror.into());
+            }
+        }
+        Ok(bytes)
+    }
+
+    async fn get(
+        &self,
+        access: &Access,
+        path: &str,
+        mut headers: HeaderMap,
+    ) -> Result<Response, Failure> {
+        headers.insert(header::ACCEPT_ENCODING, header::HeaderValue::from_static("identity"));
+        if self.doubts_caches {
+            headers.typed_insert(headers::CacheControl::new().with_no_cache());
+        }
+        let (url, credentials) = (access.url_of(path), access.headers.clone());
+        let (allows_http, patience) = (access.is_plain(), self.patience);
+        let response =
+            self.client.get(Request { url, headers, credentials, allows_http, patience }).await?;
+        let fault = match response.status() {
+            StatusCode::OK | StatusCode::PARTIAL_CONTENT => return Ok(response),
+            StatusCode::NOT_FOUND => MirrorFault::Missing,
+            // nginx's signed links answer 410 once they have expired.
+            StatusCode::UNAUTHORIZED | StatusCode::FORBIDDEN | StatusCode::GONE => {
+                MirrorFault::Denied
+            }
+            StatusCode::RANGE_NOT_SATISFIABLE => MirrorFault::WrongBytes,
+            status => MirrorFault::Status(status.as_u16()),
+        };
+        let seconds = response.headers().get(header::RETRY_AFTER);
+        let retry_after =
+            seconds.and_then(|it| it.to_str().ok()?.parse().ok()).map(Duration::from_secs);
+        Err(Failure::Passing(Setback { fault: Some(fault), refusal: None, retry_after }))
+    }
+
+    async fn pay_for(&self, bytes: usize) {
+        while self.flow.credit.load(Relaxed) <= 0 {
+            tokio::time::sleep(CREDIT_POLL).await;
+        }
+        self.flow.credit.fetch_sub(bytes as i64, Relaxed);
+        self.flow.received.fetch_add(bytes as u64, Relaxed);
+    }
+}
+
+impl Failure {
+    /// What it would mean if the rest of the mirror worked. S3 denies a file that it lacks, and some sites send a page.
+    fn as_refusal(&self) -> Option<Refusal> {
+        let Self::Passing(Setback { fault: Some(fault), .. }) = self else { return None };
+        match fault {
+            MirrorFault::Missing | MirrorFault::NotAMirror => Some(Refusal::UnknownTitle),
+            MirrorFault::Denied => Some(Refusal::NotEntitled),
+            _ => None,
+        }
+    }
+
+    fn with(self, refusal: Option<Refusal>) -> Self {
+        match self {
+            Self::Passing(setback) => Self::Passing(Setback { refusal, ..setback }),
+            lasting => lasting,
+        }
+    }
+}
+
+impl From<MirrorFault> for Failure {
+    fn from(fault: MirrorFault) -> Self {
+        Self::Passing(Setback { fault: Some(fault), ..Setback::default() })
+    }
+}
+
+impl From<Error> for Failure {
+    fn from(error: Error) -> Self {
+        Self::Lasting(error)
+    }
+}
+
+impl From<MirrorError> for Failure {
+    fn from(error: MirrorError) -> Self {
+        Self::Lasting(error.into())
+    }
+}
+
+impl From<SinkError> for Failure {
+    fn from(error: SinkError) -> Self {
+        Self::Lasting(error.into())
+    }
+}
+
+impl From<http::Error> for Failure {
+    fn from(error: http::Error) -> Self {
+        tracing::info!(%error, "a request to the mirror failed");
+        match error {
+            http::Error::Setup(why) => MirrorError::Invalid(why).into(),
+            http::Error::Redirect => MirrorFault::Redirect.into(),
+            http::Error::Certificate(_) => MirrorFault::Certificate.into(),
+            http::Error::Silent => MirrorFault::Silent.into(),
+            http::Error::Connection(_) => MirrorFault::Unreachable.into(),
+        }
+    }
+}
+
+fn is_page(response: &Response) -> bool {
+    let kind = response.headers().get(header::CONTENT_TYPE);
+    kind.is_some_and(|kind| kind.as_bytes().starts_with(b"text/html"))
+}

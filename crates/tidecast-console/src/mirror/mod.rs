@@ -1,0 +1,164 @@
+//! A mirror: the files that `publish --export` wrote, on any web server or CDN.
+//!
+//! Invariants:
+//! - A part's bytes reach the sink only in spans that are proven against its hash, which the mirror never names.
+//! - What a name stands for is asked of a mirror only under a pin, a key or the application's trust.
+//! - The application's headers go only to the server of its URL, and no redirection leaves HTTPS.
+
+mod chunks;
+mod files;
+mod plan;
+mod session;
+mod transfer;
+mod writers;
+
+use std::collections::HashMap;
+use std::sync::{Arc, Mutex};
+
+use tidecast_http::header::{HeaderName, HeaderValue};
+use tidecast_http::{Authorities, Client, HeaderMap, Url};
+use tidecast_wire::mirror::MirrorKey;
+
+pub(crate) use transfer::{Wanted, fetch};
+
+use crate::{HashList, Name, lock};
+
+/// A mirror's URL and headers, and how far it is trusted. Clones share their URL, headers and connections.
+#[derive(Clone)]
+pub struct Mirror {
+    shared: Arc<Mutex<Shared>>,
+    keys: Vec<MirrorKey>,
+    is_trusted: bool,
+}
+
+struct Shared {
+    access: Arc<Access>,
+    authorities: Authorities,
+    /// Made for the first request, since a console with a fleet may never need one.
+    client: Option<Arc<Client>>,
+    /// The last that was fetched. An install asks for a part's head and for its frames in turn.
+    hashes: Option<Arc<HashList>>,
+    /// When the newest branch file of each name that a key has vouched for was signed.
+    newest: HashMap<Name, u64>,
+}
+
+struct Access {
+    url: Url,
+    headers: HeaderMap,
+}
+
+/// Why a mirror can't be used as it was given.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[non_exhaustive]
+pub enum MirrorError {
+    /// Its URL, a header, its authorities or the environment's proxy is unusable.
+    #[error("the mirror can't be used: {0}")]
+    Invalid(String),
+    /// Nothing says which build is the right one.
+    #[error("a mirror needs the build's hash, the key that signs its branch files, or your trust")]
+    NotTrusted,
+    /// Its URL is not `https://`, and the build is not pinned.
+    #[error("a mirror at an http:// URL needs the build's hash")]
+    NeedsPin,
+    /// Its branch file is another export's, or was changed.
+    #[error("the mirror's branch file is not signed by the key that was given")]
+    WrongKey,
+}
+
+impl Mirror {
+    /// The mirror whose files are under `url`. A query there, such as a signature, goes with every request.
+    ///
+    /// It can name a build only if that is pinned, or with [`Self::trusting_key`] or [`Self::trusted`].
+    pub fn new(url: &str) -> Result<Self, MirrorError> {
+        let access = Access::new(url, &[])?.into();
+        let (authorities, client, hashes, newest) = Default::default();
+        let shared = Shared { access, authorities, client, hashes, newest };
+        Ok(Self { shared: Arc::new(shared.into()), keys: Vec::new(), is_trusted: false })
+    }
+
+    /// Takes only branch files that this key, or another that was given, has signed, and that have not expired.
+    pub fn trusting_key(mut self, key: MirrorKey) -> Self {
+        self.keys.push(key);
+        self
+    }
+
+    /// With no key, takes the server's word over HTTPS for which build a name stands for.
+    pub fn trusted(self) -> Self {
+        Self { is_trusted: true, ..self }
+    }
+
+    /// Trusts the certificate authorities in a PEM file instead of the system's.
+    pub fn with_authorities(self, pem: &[u8]) -> Result<Self, MirrorError> {
+        let authorities = Authorities::from_pem(pem).map_err(invalid)?;
+        let mut shared = lock(&self.shared);
+        (shared.authorities, shared.client) = (authorities, None);
+        drop(shared);
+        Ok(self)
+    }
+
+    /// Replaces the URL and the headers, from any thread. Downloads go on, and those that were denied try again at once.
+    pub fn renew(&self, url: &str, headers: &[(&str, &str)]) -> Result<(), MirrorError> {
+        let access = Access::new(url, headers)?.into();
+        lock(&self.shared).access = access;
+        Ok(())
+    }
+
+    /// Fails unless the mirror may be asked what a name stands for.
+    pub(crate) fn check_may_name(&self, is_pinned: bool) -> Result<(), MirrorError> {
+        self.check_may_name_by(&self.access(), is_pinned)
+    }
+
+    fn check_may_name_by(&self, access: &Access, is_pinned: bool) -> Result<(), MirrorError> {
+        match () {
+            () if is_pinned => Ok(()),
+            () if access.is_plain() => Err(MirrorError::NeedsPin),
+            () if self.keys.is_empty() && !self.is_trusted => Err(MirrorError::NotTrusted),
+            () => Ok(()),
+        }
+    }
+
+    fn access(&self) -> Arc<Access> {
+        lock(&self.shared).access.clone()
+    }
+
+    fn client(&self) -> Result<Arc<Client>, MirrorError> {
+        let mut shared = lock(&self.shared);
+        let client = match shared.client.take() {
+            Some(client) => client,
+            None => Client::new(shared.authorities.clone()).map_err(invalid)?.into(),
+        };
+        Ok(shared.client.insert(client).clone())
+    }
+}
+
+impl Access {
+    fn new(url: &str, fields: &[(&str, &str)]) -> Result<Self, MirrorError> {
+        let url = Url::parse(url).map_err(|cause| invalid(format!("its URL is wrong: {cause}")))?;
+        if !matches!(url.scheme(), "https" | "http") {
+            return Err(invalid("its URL does not start with https://"));
+        }
+        let mut headers = HeaderMap::new();
+        for (name, value) in fields {
+            let name = HeaderName::try_from(*name).map_err(invalid)?;
+            let mut value = HeaderValue::try_from(*value)
+                .map_err(|_| invalid(format!("the header {name} has a control character")))?;
+            value.set_sensitive(true);
+            headers.try_append(name, value).map_err(invalid)?;
+        }
+        Ok(Self { url, headers })
+    }
+
+    fn is_plain(&self) -> bool {
+        self.url.scheme() == "http"
+    }
+
+    fn url_of(&self, path: &str) -> Url {
+        let mut url = self.url.clone();
+        url.set_path(&format!("{}/{path}", self.url.path().trim_end_matches('/')));
+        url
+    }
+}
+
+fn invalid(cause: impl ToString) -> MirrorError {
+    MirrorError::Invalid(cause.to_string())
+}

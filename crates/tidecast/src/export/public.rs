@@ -1,0 +1,235 @@
+//! Makes an export's public tree what its catalogue says.
+//!
+//! It takes down first, so that no other trouble holds a withdrawal up. It then adds parts, and only then the branch
+//! files that lead to them. Each file and each part's folder gets its name when it is whole and durable.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs::{self, File};
+use std::io::{self, ErrorKind, Write};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use rayon::prelude::*;
+use tidecast_builds::{Index, Part};
+use tidecast_trust::MirrorSigner;
+use tidecast_wire::code::{Coding, HashList};
+use tidecast_wire::ids::Name;
+use tidecast_wire::mirror::{
+    self, BranchFile, CHUNK_BYTES, HASHES, MARKER, MARKER_PATH, NAMES, TITLES,
+};
+use tidecast_wire::proof::{Node, block_hash, lone_block_hash};
+
+use super::Export;
+use super::catalogue::{Catalogue, Entry, Release};
+use crate::branches::AS_LISTED;
+
+/// Where a file or a folder is made. Like all else in the tree, it only ever has what players may have.
+const UNFINISHED: &str = ".unfinished";
+
+/// What players may have of one build.
+enum Showing {
+    Nothing,
+    /// They have known of it.
+    Withdrawal,
+    /// Its preview and its encrypted parts.
+    Preload,
+    Everything,
+}
+
+/// What a name stands for.
+#[derive(Clone, Copy)]
+enum Target<'a> {
+    Withdrawal,
+    Preview(&'a Name),
+    Index(&'a Name),
+}
+
+struct Tree<'a> {
+    root: PathBuf,
+    catalogue: &'a Catalogue,
+    signer: &'a MirrorSigner,
+}
+
+pub fn update(export: &Export, catalogue: &Catalogue, signer: &MirrorSigner) -> Result<()> {
+    let tree = Tree { root: export.public(), catalogue, signer };
+    [NAMES, TITLES].iter().try_for_each(|it| fs::create_dir_all(tree.root.join(it)))?;
+    let names = names(catalogue);
+    tree.take_down(&names)?;
+    tree.write(MARKER_PATH, MARKER)?;
+    let (mut indexes, mut first_error) = (BTreeMap::new(), Ok(()));
+    for build in &catalogue.builds {
+        match tree.add_parts(export, build).with_context(|| format!("can't export {}", build.name))
+        {
+            Ok(index) => indexes.extend(index.map(|index| (&build.name, index))),
+            // The other builds' branch files must not expire for this.
+            Err(error) => first_error = first_error.and(Err(error)),
+        }
+    }
+    for (name, target) in &names {
+        let index = match *target {
+            Target::Withdrawal => None,
+            Target::Preview(build) => indexes.get(build).map(Index::preview),
+            Target::Index(build) => indexes.get(build).cloned(),
+        };
+        index.map_or(Ok(()), |index| tree.write_name(name, Some(index.encode())))?;
+    }
+    sync(&tree.root.join(NAMES))?;
+    sync(&tree.root)?;
+    first_error
+}
+
+fn showing(build: &Entry) -> Showing {
+    let is_released = build.release == Release::Done;
+    match () {
+        () if !is_released && !build.is_preload => Showing::Nothing,
+        () if build.is_withdrawn => Showing::Withdrawal,
+        () if is_released => Showing::Everything,
+        () => Showing::Preload,
+    }
+}
+
+fn names(catalogue: &Catalogue) -> BTreeMap<Name, Target<'_>> {
+    fn index(build: &Entry) -> Option<Target<'_>> {
+        match showing(build) {
+            Showing::Nothing | Showing::Preload => None,
+            Showing::Withdrawal => Some(Target::Withdrawal),
+            Showing::Everything => Some(Target::Index(&build.name)),
+        }
+    }
+    fn preview(build: &Entry) -> Option<Target<'_>> {
+        let target =
+            if build.is_withdrawn { Target::Withdrawal } else { Target::Preview(&build.name) };
+        build.is_preload.then_some(target)
+    }
+    let builds = catalogue.builds.iter().map(|build| (&build.name, Some(build), Some(build)));
+    let branches = catalogue.branches.iter().map(|(name, branch)| {
+        let current = branch.current(AS_LISTED).and_then(|build| catalogue.build(build));
+        (name, current, branch.next.as_ref().and_then(|next| catalogue.build(&next.build)))
+    });
+    let mut names = BTreeMap::new();
+    for (name, current, coming) in builds.chain(branches) {
+        names.extend(current.and_then(index).map(|target| (name.clone(), target)));
+        names.extend(name.preview().zip(coming.and_then(preview)));
+    }
+    names
+}
+
+impl Tree<'_> {
+    fn take_down(&self, names: &BTreeMap<Name, Target>) -> Result<()> {
+        let has_parts = |it: &&Entry| matches!(showing(it), Showing::Preload | Showing::Everything);
+        let owners = self.catalogue.builds.iter().filter(has_parts).map(|build| &build.name);
+        // On a full disk, only this makes room for the files that follow.
+        keep_only(&self.root.join(TITLES), owners)?;
+        keep_only(&self.root.join(NAMES), names.keys())?;
+        let mut withdrawn = names.iter().filter(|(_, it)| matches!(it, Target::Withdrawal));
+        withdrawn.try_for_each(|(name, _)| self.write_name(name, None))
+    }
+
+    /// Adds those of a bundle's parts that players may have, and returns its index if they have any.
+    fn add_parts(&self, export: &Export, build: &Entry) -> Result<Option<Index>> {
+        let is_released = build.release == Release::Done;
+        let is_public = |part: &Part| match showing(build) {
+            Showing::Preload if part.owner == build.name => part.key.is_some(),
+            // A patch back serves the older build, but it tells of this one.
+            _ => is_released && self.catalogue.build(&part.owner).is_some_and(Entry::is_out),
+        };
+        let bundle = match (showing(build), export.bundle(&build.name)) {
+            (Showing::Nothing, _) | (Showing::Withdrawal, Err(_)) => return Ok(None),
+            (_, bundle) => bundle?,
+        };
+        ensure!(*bundle.name() == build.name, "its bundle is that of {}", bundle.name());
+        for (part, file) in bundle.parts().iter().filter(|(part, _)| is_public(part)) {
+            self.add_part(part, file).with_context(|| format!("can't copy {}", file.display()))?;
+        }
+        Ok(Some(bundle.index))
+    }
+
+    fn add_part(&self, part: &Part, source: &Path) -> Result<()> {
+        let layout = mirror::layout(part.object, part.length)?;
+        let folder = self.root.join(mirror::part_folder(&part.owner, part.object));
+        let length_of = |chunk: u64| CHUNK_BYTES.min(part.length - chunk * CHUNK_BYTES);
+        let chunks = 0..part.length.div_ceil(CHUNK_BYTES);
+        let has =
+            |name: &str, length| folder.join(name).metadata().is_ok_and(|it| it.len() == length);
+        if has(HASHES, 32 * HashList::len_of(&layout) as u64)
+            && chunks.clone().all(|chunk| has(&chunk.to_string(), length_of(chunk)))
+        {
+            return Ok(());
+        }
+        let (source, unfinished) = (File::open(source)?, self.unfinished()?);
+        fs::create_dir(&unfinished)?;
+        let span_length = Coding::new(&layout).span_len(0);
+        let copy = |bytes: &mut Vec<u8>, chunk: u64| -> Result<Vec<Node>> {
+            bytes.resize(length_of(chunk) as usize, 0);
+            source.read_exact_at(bytes, chunk * CHUNK_BYTES)?;
+            write_durably(&unfinished.join(chunk.to_string()), bytes)?;
+            if HashList::len_of(&layout) == 0 {
+                ensure!(lone_block_hash(bytes) == part.object, "it is damaged");
+                return Ok(Vec::new());
+            }
+            let offsets = (chunk * CHUNK_BYTES..).step_by(span_length);
+            Ok(offsets
+                .zip(bytes.chunks(span_length))
+                .map(|(at, span)| block_hash(at, span))
+                .collect())
+        };
+        let nodes: Result<Vec<_>> = chunks.into_par_iter().map_init(Vec::new, copy).collect();
+        let hashes = HashList::prove(&layout, nodes?.concat()).context("it is damaged")?;
+        write_durably(&unfinished.join(HASHES), hashes.nodes().as_flattened())?;
+        sync(&unfinished)?;
+        let owner = folder.parent().expect("it is in its build's folder");
+        fs::create_dir_all(owner)?;
+        remove(&folder)?;
+        fs::rename(unfinished, &folder)?;
+        Ok(sync(owner).and_then(|()| sync(&self.root.join(TITLES)))?)
+    }
+
+    fn write_name(&self, name: &Name, index: Option<Vec<u8>>) -> Result<()> {
+        let (signed, expires) = (self.catalogue.signed, self.catalogue.expires());
+        let file = BranchFile { name: name.clone(), signed, expires, index };
+        self.write(&mirror::name_path(name), &self.signer.sign(&file))
+    }
+
+    fn write(&self, path: &str, bytes: &[u8]) -> Result<()> {
+        let (unfinished, path) = (self.unfinished()?, self.root.join(path));
+        let written =
+            write_durably(&unfinished, bytes).and_then(|()| fs::rename(unfinished, &path));
+        written.with_context(|| format!("can't write {}", path.display()))
+    }
+
+    /// That path, with nothing there.
+    fn unfinished(&self) -> io::Result<PathBuf> {
+        let path = self.root.join(UNFINISHED);
+        remove(&path).map(|()| path)
+    }
+}
+
+fn keep_only<'a>(folder: &Path, names: impl Iterator<Item = &'a Name>) -> Result<()> {
+    let kept = BTreeSet::from_iter(names.map(|name| folder.join(mirror::file_name(name))));
+    for entry in fs::read_dir(folder)? {
+        let path = entry?.path();
+        if !kept.contains(&path) {
+            remove(&path).with_context(|| format!("can't remove {}", path.display()))?;
+        }
+    }
+    Ok(sync(folder)?)
+}
+
+/// Removes a file or a folder, if it is there.
+pub fn remove(path: &Path) -> io::Result<()> {
+    match path.symlink_metadata() {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+        Ok(found) if found.is_dir() => fs::remove_dir_all(path),
+        _ => fs::remove_file(path),
+    }
+}
+
+fn write_durably(path: &Path, bytes: &[u8]) -> io::Result<()> {
+    let mut file = File::create_new(path)?;
+    file.write_all(bytes).and_then(|()| file.sync_all())
+}
+
+pub fn sync(folder: &Path) -> io::Result<()> {
+    File::open(folder)?.sync_all()
+}
