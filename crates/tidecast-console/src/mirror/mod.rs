@@ -103,6 +103,17 @@ impl Mirror {
         Ok(())
     }
 
+    /// Its connections' pool, for the application's other requests to its platform.
+    #[doc(hidden)]
+    pub fn client(&self) -> Result<Arc<Client>, MirrorError> {
+        let mut shared = lock(&self.shared);
+        let client = match shared.client.take() {
+            Some(client) => client,
+            None => Client::new(shared.authorities.clone()).map_err(invalid)?.into(),
+        };
+        Ok(shared.client.insert(client).clone())
+    }
+
     /// Fails unless the mirror may be asked what a name stands for.
     pub(crate) fn check_may_name(&self, is_pinned: bool) -> Result<(), MirrorError> {
         self.check_may_name_by(&self.access(), is_pinned)
@@ -119,15 +130,6 @@ impl Mirror {
 
     fn access(&self) -> Arc<Access> {
         lock(&self.shared).access.clone()
-    }
-
-    fn client(&self) -> Result<Arc<Client>, MirrorError> {
-        let mut shared = lock(&self.shared);
-        let client = match shared.client.take() {
-            Some(client) => client,
-            None => Client::new(shared.authorities.clone()).map_err(invalid)?.into(),
-        };
-        Ok(shared.client.insert(client).clone())
     }
 }
 

@@ -248,7 +248,7 @@ impl<'a> Session<'a> {
         let _always_works = self.flow.credit.fetch_update(Relaxed, Relaxed, refill);
     }
 
-    fn tell_progress(&mut self) {
+    pub fn tell_progress(&mut self) {
         let due = match std::mem::replace(&mut self.told, self.progress) == self.progress {
             true => self.throttle.poll(now()),
             false if self.progress.total_bytes == 0 => None,

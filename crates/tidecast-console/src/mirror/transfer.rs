@@ -147,6 +147,9 @@ impl<'a, 'b> Transfer<'a, 'b> {
             is_searching,
         };
         transfer.take_stock();
+        transfer.plan();
+        // An application takes the first progress for what was there before.
+        transfer.session.tell_progress();
         Ok(transfer)
     }
 

@@ -18,6 +18,7 @@ mod hotfixes;
 mod installs;
 mod library;
 mod map_changes;
+mod mirrors;
 mod missing_multicast;
 mod old_stores;
 mod planning;

@@ -1,0 +1,172 @@
+//! What each step leaves in an export's public tree.
+
+use std::time::{Duration, Instant};
+
+use tidecast_builds::Index;
+use tidecast_wire::mirror::BranchFile;
+
+use super::*;
+
+const SECRET: &str = "the-secret-ending";
+
+/// Exports a short folder whose bytes don't compress, and hold its name and `text`.
+fn export_small(work: &Workdir, name: &str, text: &str) -> String {
+    fs::create_dir_all(work.path(name)).unwrap();
+    work.write("noise", 100_000);
+    let own = work.write(&format!("{name}/own"), 50_000);
+    let [noise, own_bytes] =
+        ["noise".into(), format!("{name}/own")].map(|it| fs::read(work.path(&it)).unwrap());
+    fs::write(
+        work.path(&format!("{name}/pack")),
+        [&noise, own.as_bytes(), text.as_bytes(), &own_bytes].concat(),
+    )
+    .unwrap();
+    format!("publish --export x {name} --name {name}")
+}
+
+/// All that is public, names and bytes.
+fn public(work: &Workdir) -> Vec<u8> {
+    let read =
+        |file: String| [fs::read(work.path("x/public").join(&file)).unwrap(), file.into()].concat();
+    files_in(work, "x/public").into_iter().flat_map(read).collect()
+}
+
+/// Whether some of a build's own bytes can be read there.
+fn shows(work: &Workdir, build: &str) -> bool {
+    has(&public(work), &fs::read(work.path(&format!("{build}/own"))).unwrap()[20_000..20_032])
+}
+
+fn has(bytes: &[u8], part: &[u8]) -> bool {
+    memchr::memmem::find(bytes, part).is_some()
+}
+
+fn named(work: &Workdir, name: &str) -> Option<Index> {
+    let path = tidecast_wire::mirror::name_path(&name.parse().unwrap());
+    let file = BranchFile::read(&fs::read(work.path("x/public").join(path)).ok()?, &[]).unwrap();
+    Some(Index::decode(&file.index?).unwrap())
+}
+
+#[test]
+fn a_held_build_leaves_no_trace_and_a_preload_no_key_until_their_release() {
+    let work = &Workdir::new();
+    work.run(&export_small(work, "one", ""));
+    let before = files_in(work, "x/public");
+    work.run(&format!("{} --hold", export_small(work, SECRET, "")));
+    work.run(&format!("branch set --export x live {SECRET} --release-in 1h"));
+    assert_eq!(files_in(work, "x/public"), before);
+
+    work.run(&format!("{} --preload", export_small(work, "early", "")));
+    work.run(&export_small(work, "hotfix", ""));
+    assert!(shows(work, "one") && shows(work, "hotfix"));
+    assert!(
+        !shows(work, SECRET) && !shows(work, "early") && !has(&public(work), SECRET.as_bytes())
+    );
+    let preview = named(work, "early/@0000000000000000").unwrap();
+    assert!(preview.full.key.is_none() && preview.patches.iter().all(|it| it.part.key.is_none()));
+    assert!(named(work, "early").is_none() && named(work, "live").is_none());
+
+    work.run(&format!("withdraw --export x {SECRET}"));
+    assert!(!has(&public(work), SECRET.as_bytes()));
+    work.refuse(&format!("branch set --export x live {SECRET}"), "is withdrawn");
+    work.run("branch set --export x live early");
+    assert!(named(work, "live").unwrap().full.key.is_some());
+    work.refuse("reschedule --export x early --release-in 1h", "has been released");
+}
+
+#[test]
+fn a_time_that_has_come_releases_nothing_until_a_step_that_leaves_it_standing() {
+    let work = &Workdir::new();
+    work.run(&format!("{} --hold", export_small(work, "moved", "")));
+    let builds =
+        ["due", "put-off"].map(|name| format!("{} --release-in 1h", export_small(work, name, "")));
+    builds.iter().for_each(|publish| _ = work.run(publish));
+    let pass = |command: &str| {
+        work.run(&format!("{command} --export x --release-in 2s"));
+        let began = Instant::now();
+        wait_for("that time", || began.elapsed() > Duration::from_secs(3));
+    };
+    pass("branch set live moved");
+    work.run("branch remove --export x live");
+    pass("reschedule due");
+    assert!(!shows(work, "due"));
+    work.run("reschedule --export x put-off --release-in 2h");
+    assert_eq!(["due", "put-off", "moved"].map(|build| shows(work, build)), [true, false, false]);
+    assert!(work.run("list --export x").contains("held until a branch"));
+}
+
+#[test]
+fn a_withdrawal_takes_down_all_that_gives_its_build_and_publishing_again_brings_it_back() {
+    let work = &Workdir::new();
+    let [first, second] = ["one", "two"].map(|name| export_small(work, name, ""));
+    [&first, &second].into_iter().for_each(|publish| _ = work.run(publish));
+    let before = files_in(work, "x/public");
+    work.run("withdraw --export x one");
+    assert!(!shows(work, "one") && named(work, "one").is_none() && shows(work, "two"));
+    work.refuse(&format!("{first} --hold"), "can't hold it again");
+    assert!(!shows(work, "one"));
+    work.run(&first);
+    assert_eq!(files_in(work, "x/public"), before);
+    work.refuse("publish --export x two --name one", "is already the build");
+}
+
+#[test]
+fn a_step_that_is_killed_at_any_sync_shows_nothing_early_and_the_next_finishes_it() {
+    let work = &Workdir::new();
+    work.run(&export_small(work, "one", ""));
+    let hold = format!("{} --hold --product game", export_small(work, "two", SECRET));
+    let is_released = || !work.run("list --export x").contains("held");
+    for nth in 1.. {
+        let was_killed = work.kill_at_sync(&hold, nth);
+        assert!(!shows(work, "two") && named(work, "one").is_some());
+        if !was_killed {
+            break;
+        }
+    }
+    work.tool("cp", &["-a", "x", "held"]);
+    let mut outcomes = Vec::new();
+    for nth in 1.. {
+        work.tool("sh", &["-c", "rm -r x && cp -a held x"]);
+        let was_killed = work.kill_at_sync("branch set --export x live two", nth);
+        assert!(is_released() || !shows(work, "two"));
+        assert!(named(work, "live").is_none() || shows(work, "two"));
+        work.run("refresh --export x");
+        assert_eq!([shows(work, "two"), named(work, "live").is_some()], [is_released(); 2]);
+        outcomes.push(is_released());
+        if !was_killed {
+            break;
+        }
+    }
+    assert!(outcomes.len() > 5 && outcomes.contains(&false));
+}
+
+#[test]
+fn an_export_guards_its_key_its_public_tree_and_its_players_against_slips() {
+    let work = &Workdir::new();
+    let publish = export_small(work, "one", "");
+    work.run(&format!("{publish} --dry-run"));
+    work.refuse("refresh --export x", "is no export");
+    work.refuse("publish --export one/x one --name one", "overlaps the export's folder");
+    work.refuse("publish --export x noise --name one", "is no folder");
+    work.run(&publish);
+
+    let second = export_small(work, "two", "");
+    fs::copy(work.path("x/private/signing.key"), work.path("two/notes")).unwrap();
+    work.refuse(&second, "private keys");
+    fs::remove_file(work.path("two/notes")).unwrap();
+    work.run(&format!("{second} --hold"));
+    work.run(&format!("{} --product other", export_small(work, "three", "")));
+    work.run("branch set --export x live one");
+    work.refuse("branch set --export x live three", "of the product game");
+    work.refuse("branch set --export x one two", "a build has that name");
+
+    for file in files_in(work, "x/private/bundles/two").iter().filter(|it| *it != "index") {
+        let path = work.path("x/private/bundles/two").join(file);
+        fs::write(&path, vec![0; fs::read(&path).unwrap().len()]).unwrap();
+    }
+    work.refuse("branch set --export x live two", "it is damaged");
+    assert_eq!(named(work, "live"), named(work, "one"));
+
+    fs::rename(work.path("x/private"), work.path("lost")).unwrap();
+    work.refuse(&publish, "Restore the private folder");
+    assert!(shows(work, "one"));
+}
