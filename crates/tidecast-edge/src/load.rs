@@ -1,119 +1,103 @@
-//! Whether a shard is out of CPU, and should take no more consoles.
+//! How much of a shard's time its own consoles leave for newcomers.
 //!
-//! Its own CPU time shows that only while it has a core to itself. On a host that is short of
-//! cores it gets less than one, and what shows is that datagrams wait longer to be read.
+//! How long datagrams wait does not show that. They also wait for a thread that is woken late, or
+//! on a host that stutters, and such a shard may be idle for most of its time. So it counts the
+//! time for which its consoles keep it, and lets newcomers in while that leaves a reserve.
 
 use std::time::Duration;
 
 use tidecast_sender::Strain;
 use tidecast_wire::time::Time;
 
-const WINDOW: Duration = Duration::from_millis(250);
-/// A window is strained if the thread ran for this share of it, handshakes aside,
-const BUSIEST: f64 = 0.95;
-/// or if datagrams waited this long on average. Past twice the delay that QUIC allows an
-/// acknowledgement, consoles begin to repeat themselves, which adds to the load.
-const LONGEST_WAIT: Duration = Duration::from_millis(50);
-/// The least that a newcomer costs. Newcomers take all the time that is left, so a full core is no
-/// strain while several hundred a second still fit in it.
-const HANDSHAKE: Duration = Duration::from_micros(100);
-/// With fewer datagrams than this, consoles are not the load, and refusing them would not help.
-const FEWEST_DATAGRAMS: u32 = 100;
-/// So many strained windows in the last 32 s are a burst, such as a lost edge's consoles. Those
-/// need their next keys, and are better kept waiting than refused.
-const BURST_WINDOWS: u32 = 4;
-/// Each further one keeps newcomers out for this many windows after the last, up to the most.
-/// That outlasts a key epoch, so a shard that is strained by each handout of keys takes no more.
-const HOLD_WINDOWS: (u32, u32) = (4, 48);
-/// Consoles that leave are replaced all the same, up to this share of the most that the edge has
-/// had, unless datagrams wait this long. A host that only stutters would otherwise end up empty.
-const REPLACED: (f64, Duration) = (0.8, Duration::from_millis(250));
-/// A strained shard drops datagrams that have waited this long. Their consoles have repeated them
+/// Its consoles may keep it for this share of the time. The rest is for the passes of a lost site.
+const FULLEST: f64 = 0.85;
+/// What it can save of that allowance, and owe, in seconds. A calm shard gets through a burst of a
+/// second on its savings, and no debt takes longer than that to pay once the load has gone.
+const MOST_CREDIT: f64 = 0.15;
+/// Newcomers stop as the credit ends, so a debt of this much is its own consoles' doing.
+const FULL_DEBT: f64 = 0.1;
+/// A longer turn was a pause of the whole process, which says nothing of its load.
+const LONGEST_TURN: Duration = Duration::from_millis(500);
+/// A full shard is swamped while datagrams wait this long on average, over a window of the second.
+const SWAMPED_WAIT: (Duration, Duration) = (Duration::from_millis(250), Duration::from_millis(250));
+/// A full shard drops datagrams that have waited this long. Their consoles have repeated them
 /// or given up, and answering them would make every later one as late.
 const STALE: Duration = Duration::from_secs(1);
 
+/// One pass of a shard's loop.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Turn {
+    pub elapsed: Duration,
+    /// The part of that for which the thread ran.
+    pub cpu_time: Duration,
+    /// Whether datagrams were waiting to be read throughout.
+    pub has_backlog: bool,
+    /// Whether handshakes or unicast took all the time that it gave them.
+    pub is_filled_up: bool,
+    /// Its sends of full packets, which are blocks, and its other sends and reads.
+    pub bulk_sends: u32,
+    pub other_packets: u32,
+}
+
 pub(crate) struct Load {
-    /// When this window began, and the thread's CPU time then, with that of handshakes since.
-    since: (Time, Duration),
+    /// In seconds.
+    credit: f64,
+    window_began: Time,
     datagrams: u32,
     waited: Duration,
-    /// Whether it has had more unicast to send than it had time for.
-    has_filled_up: bool,
-    /// A bit for each recent window, set if it was strained.
-    history: u128,
-    /// The same for those in which even replacements were too much.
-    overrun: u8,
-    /// Whether datagrams waited that long in the last window.
-    is_swamped: bool,
-    most_connections: u64,
+    /// The mean wait in the last window.
+    last_wait: Duration,
+}
+
+impl Turn {
+    /// The time that went to work which can't be put off. Handshakes and unicast can, and they give
+    /// way while datagrams are unread. Only then does a wait for a core hold anything up.
+    fn duty(&self) -> Duration {
+        if self.has_backlog {
+            self.elapsed
+        } else if self.is_filled_up {
+            Duration::ZERO
+        } else {
+            let packets = (self.bulk_sends + self.other_packets).max(1);
+            self.cpu_time - self.cpu_time * self.bulk_sends / packets
+        }
+    }
 }
 
 impl Load {
-    pub fn new(now: Time, cpu_time: Duration) -> Self {
-        let (datagrams, waited, history, overrun, is_swamped, most_connections) =
-            Default::default();
-        Self {
-            since: (now, cpu_time),
-            datagrams,
-            waited,
-            has_filled_up: false,
-            history,
-            overrun,
-            is_swamped,
-            most_connections,
-        }
+    pub fn new(now: Time) -> Self {
+        let (datagrams, waited, last_wait) = Default::default();
+        Self { credit: MOST_CREDIT, window_began: now, datagrams, waited, last_wait }
     }
 
     /// Notes a datagram that was read this long after it arrived, and returns whether to handle it.
     pub fn note_wait(&mut self, wait: Duration) -> bool {
         self.datagrams += 1;
         self.waited += wait;
-        wait < STALE || !self.is_holding()
+        wait < STALE || self.strain() < Strain::Full
     }
 
-    /// Notes that unicast is taking whatever time there is. A full core is then no strain, since
-    /// unicast slows down before anything else does.
-    pub fn note_unicast_backlog(&mut self) {
-        self.has_filled_up = true;
-    }
-
-    /// Notes that so many handshakes have begun.
-    pub fn note_handshakes(&mut self, count: u32) {
-        self.since.1 += HANDSHAKE * count;
-    }
-
-    /// How strained the shard is, while its edge has `connections`. `cpu_time` reads the thread's CPU clock.
-    pub fn strain(
-        &mut self,
-        now: Time,
-        connections: u64,
-        cpu_time: impl FnOnce() -> Duration,
-    ) -> Strain {
-        let elapsed = now - self.since.0;
-        if elapsed >= WINDOW {
-            let cpu_time = cpu_time();
-            let is_busy = cpu_time.saturating_sub(self.since.1).div_duration_f64(elapsed) > BUSIEST;
-            let is_busy = !std::mem::take(&mut self.has_filled_up) && is_busy;
-            let waits =
-                |limit| self.datagrams >= FEWEST_DATAGRAMS && self.waited / self.datagrams > limit;
-            let (is_late, is_swamped) = (waits(LONGEST_WAIT), waits(REPLACED.1));
-            self.overrun = self.overrun << 1 | u8::from(is_busy || is_swamped);
-            self.is_swamped = is_swamped;
-            self.history = self.history << 1 | u128::from(is_busy || is_late);
-            (self.since, self.datagrams, self.waited) = ((now, cpu_time), 0, Duration::ZERO);
-        }
-        self.most_connections = self.most_connections.max(connections);
-        let has_room = (connections as f64) < REPLACED.0 * self.most_connections as f64;
-        match self.is_holding() {
-            true if self.is_swamped => Strain::Swamped,
-            true if !has_room || self.overrun != 0 => Strain::Full,
-            _ => Strain::None,
+    /// Notes a turn that has just ended.
+    pub fn note_turn(&mut self, now: Time, turn: Turn) {
+        let [elapsed, duty] =
+            [turn.elapsed, turn.duty()].map(|time| time.min(LONGEST_TURN).as_secs_f64());
+        self.credit = (self.credit + FULLEST * elapsed - duty).clamp(-MOST_CREDIT, MOST_CREDIT);
+        if now - self.window_began >= SWAMPED_WAIT.1 {
+            self.last_wait = self.waited.checked_div(self.datagrams).unwrap_or_default();
+            (self.window_began, self.datagrams, self.waited) = (now, 0, Duration::ZERO);
         }
     }
 
-    fn is_holding(&self) -> bool {
-        let excess = self.history.count_ones().saturating_sub(BURST_WINDOWS);
-        self.history.trailing_zeros() < (excess * HOLD_WINDOWS.0).min(HOLD_WINDOWS.1)
+    pub fn strain(&self) -> Strain {
+        if self.credit > 0.0 {
+            Strain::None
+        } else if self.credit > -FULL_DEBT {
+            Strain::Busy
+        } else if self.last_wait <= SWAMPED_WAIT.0 {
+            Strain::Full
+        } else {
+            Strain::Swamped
+        }
     }
 }
 
@@ -121,94 +105,111 @@ impl Load {
 mod tests {
     use super::*;
 
-    /// The verdict after each window, from its share of CPU, its datagrams and their wait in ms.
-    fn verdicts(windows: &[(f64, u32, u64)]) -> Vec<bool> {
-        let (mut now, mut cpu_time) = (Time::default(), Duration::ZERO);
-        let mut load = Load::new(now, cpu_time);
-        let verdict = |&(cpu, datagrams, wait): &(f64, u32, u64)| {
-            (0..datagrams).for_each(|_| _ = load.note_wait(Duration::from_millis(wait)));
-            (now, cpu_time) = (now + WINDOW, cpu_time + WINDOW.mul_f64(cpu));
-            load.strain(now, 1000, || cpu_time) != Strain::None
-        };
-        windows.iter().map(verdict).collect()
+    const fn millis(millis: u64) -> Duration {
+        Duration::from_millis(millis)
     }
 
-    const CALM: (f64, u32, u64) = (0.8, 5000, 10);
+    /// A turn of 10 ms that empties the socket, and runs for so many of them.
+    fn running(ran: u64) -> Turn {
+        Turn { elapsed: millis(10), cpu_time: millis(ran), other_packets: 50, ..Turn::default() }
+    }
 
-    #[test]
-    fn a_thread_that_fills_its_core_or_is_starved_of_one_is_strained_until_that_ends() {
-        for strain in [(0.99, 5000, 10), (0.3, 2000, 80)] {
-            let seen = verdicts(&[[strain; 6].as_slice(), &[CALM; 9]].concat());
-            assert_eq!(seen, [[false; 4].as_slice(), &[true; 9], &[false; 2]].concat());
+    fn behind(ran: u64) -> Turn {
+        Turn { has_backlog: true, ..running(ran) }
+    }
+
+    struct Shard(Load, Time);
+
+    impl Shard {
+        fn new() -> Self {
+            Self(Load::new(Time::default()), Time::default())
+        }
+
+        /// Takes a turn so many times, with datagrams that have waited so many ms. Returns its worst strain.
+        fn take(&mut self, times: u32, turn: Turn, wait: u64) -> Strain {
+            let take = |_| {
+                self.0.note_wait(millis(wait));
+                self.1 += turn.elapsed;
+                self.0.note_turn(self.1, turn);
+                self.0.strain()
+            };
+            (0..times).map(take).max().unwrap()
         }
     }
 
     #[test]
-    fn strain_at_every_handout_of_keys_keeps_newcomers_out_in_between() {
-        let epoch = [[(0.5, 9000, 200); 5].as_slice(), &[CALM; 35]].concat();
-        let seen = verdicts(&[epoch.repeat(6), vec![CALM; 20]].concat());
-        assert!(!seen[125..240].contains(&false) && !seen[259], "{seen:?}");
+    fn a_thread_that_fills_its_core_or_is_starved_of_one_is_full_and_not_for_long_after() {
+        for strain in [running(10), behind(3)] {
+            let mut shard = Shard::new();
+            assert_eq!(shard.take(95, strain, 10), Strain::None, "a burst");
+            assert_eq!(shard.take(60, strain, 10), Strain::Busy);
+            assert_eq!(shard.take(6000, strain, 10), Strain::Full);
+            shard.take(50, running(5), 10);
+            assert_eq!(shard.take(1000, running(5), 10), Strain::None);
+        }
     }
 
     #[test]
-    fn a_stuttering_host_replaces_those_who_leave_and_a_swamped_one_does_not() {
-        for (wait, replaces) in [(80, true), (400, false)] {
-            let mut load = Load::new(Time::default(), Duration::ZERO);
-            let mut is_strained = |window, connections| {
-                (0..500).for_each(|_| _ = load.note_wait(Duration::from_millis(wait)));
-                load.strain(Time(WINDOW * window), connections, Duration::default) != Strain::None
-            };
-            assert_eq!((1..20).filter(|&window| is_strained(window, 1000)).count(), 15);
-            assert!(is_strained(20, 810));
-            assert_eq!(is_strained(21, 790), !replaces);
+    fn a_host_that_stutters_or_wakes_it_late_leaves_it_the_time_that_it_does_not_need() {
+        let mut shard = Shard::new();
+        for _ in 0..100 {
+            let stop = shard.take(1, Turn { elapsed: millis(400), ..running(1) }, 400);
+            assert_eq!([stop, shard.take(40, behind(5), 300)], [Strain::None; 2]);
+        }
+    }
+
+    #[test]
+    fn a_pause_in_the_middle_of_a_backlog_is_no_strain() {
+        assert_eq!(
+            Shard::new().take(1, Turn { elapsed: millis(9000), ..behind(5) }, 9000),
+            Strain::None
+        );
+    }
+
+    #[test]
+    fn newcomers_get_the_time_that_is_spare_until_only_the_reserve_is_left() {
+        for (members, share) in [(0.2, 0.8), (0.6, 0.4), (0.8, 0.2), (0.9, 0.0)] {
+            let (mut shard, mut unread, mut spare_turns) = (Shard::new(), 0.0, 0);
+            for nth in 0..20_000 {
+                unread += members;
+                let turn = if unread >= 1.0 {
+                    unread -= 1.0;
+                    behind(10)
+                } else if shard.0.strain() == Strain::None {
+                    spare_turns += u32::from(nth >= 10_000);
+                    Turn { is_filled_up: true, ..running(10) }
+                } else {
+                    running(0)
+                };
+                shard.take(1, turn, 10);
+            }
+            assert!((f64::from(spare_turns) / 10_000.0 - share).abs() < 0.01, "{members}");
+        }
+    }
+
+    #[test]
+    fn a_core_that_unicast_fills_still_takes_newcomers() {
+        for turn in
+            [Turn { is_filled_up: true, ..running(10) }, Turn { bulk_sends: 50, ..running(10) }]
+        {
+            assert_eq!(Shard::new().take(6000, turn, 10), Strain::None);
         }
     }
 
     #[test]
     fn a_shard_is_swamped_only_while_datagrams_wait_long_and_not_by_a_burst() {
-        let mut load = Load::new(Time::default(), Duration::ZERO);
-        let strains = (1..).zip([400, 400, 400, 400, 400, 80]).map(|(window, wait)| {
-            (0..500).for_each(|_| _ = load.note_wait(Duration::from_millis(wait)));
-            load.strain(Time(WINDOW * window), 1000, Duration::default)
-        });
-        assert_eq!(Vec::from_iter(strains)[3..], [Strain::None, Strain::Swamped, Strain::Full]);
+        let mut shard = Shard::new();
+        assert!(shard.take(150, behind(10), 400) < Strain::Full);
+        assert_eq!(shard.take(50, behind(10), 400), Strain::Swamped);
+        shard.take(50, behind(10), 80);
+        assert_eq!(shard.take(50, behind(10), 80), Strain::Full);
     }
 
     #[test]
-    fn only_a_strained_shard_drops_stale_datagrams() {
-        let mut load = Load::new(Time::default(), Duration::ZERO);
-        assert!(load.note_wait(2 * STALE));
-        let is_strained =
-            |window| load.strain(Time(WINDOW * window), 1000, || WINDOW * window) != Strain::None;
-        assert_eq!((1..10).position(is_strained), Some(4));
-        assert!(!load.note_wait(2 * STALE) && load.note_wait(STALE / 2));
-    }
-
-    #[test]
-    fn a_core_that_unicast_fills_still_takes_newcomers() {
-        let mut load = Load::new(Time::default(), Duration::ZERO);
-        for window in 1..20 {
-            load.note_unicast_backlog();
-            assert_eq!(load.strain(Time(WINDOW * window), 1000, || WINDOW * window), Strain::None);
-        }
-    }
-
-    #[test]
-    fn a_core_that_handshakes_fill_takes_newcomers_until_members_leave_it_little() {
-        let strain = |handshakes| {
-            let mut load = Load::new(Time::default(), Duration::ZERO);
-            (1..20).fold(Strain::None, |_, window| {
-                load.note_handshakes(handshakes);
-                load.strain(Time(WINDOW * window), 1000, || WINDOW * window)
-            })
-        };
-        assert_eq!([800, 150, 100].map(strain), [Strain::None, Strain::None, Strain::Full]);
-    }
-
-    #[test]
-    fn a_burst_a_pause_or_a_few_late_datagrams_are_no_strain() {
-        assert!(!verdicts(&[CALM, (0.1, 50_000, 3000), CALM, CALM]).contains(&true));
-        assert!(!verdicts(&[(1.0, 5000, 400); 4]).contains(&true));
-        assert!(!verdicts(&[(0.01, 20, 200); 8]).contains(&true));
+    fn only_a_full_shard_drops_stale_datagrams() {
+        let mut shard = Shard::new();
+        assert!(shard.0.note_wait(2 * STALE));
+        shard.take(200, behind(10), 10);
+        assert!(!shard.0.note_wait(2 * STALE) && shard.0.note_wait(STALE / 2));
     }
 }

@@ -12,6 +12,7 @@ use std::time::{Duration, SystemTime};
 use rustix::time::{ClockId, clock_gettime};
 use tidecast_fleet::Fleet;
 use tidecast_net::{Datagram, Socket, Waker, now};
+use tidecast_quic::DATA_BYTES;
 use tidecast_sender::{Host, Moment, Server, Service, shard_of};
 use tidecast_trust::verify_token;
 use tidecast_wire::catalogue::Catalogue;
@@ -20,7 +21,7 @@ use tidecast_wire::token::{Claims, TokenKeys};
 
 use crate::Stats;
 use crate::context::View;
-use crate::load::Load;
+use crate::load::{Load, Turn};
 use tidecast_sender::Blocks;
 
 /// The least time between wakes. QUIC's pacer sends no more than 2 ms of a window at once.
@@ -126,7 +127,8 @@ struct Tokens {
 impl<S: Service, W: Surroundings> Shard<S, W> {
     fn run(mut self, mut socket: Socket, strays: &Receiver<Stray>) -> io::Result<()> {
         let mut buffer = Vec::new();
-        let (mut last_began, mut load) = (now(), Load::new(now(), cpu_time()));
+        let (mut last_began, mut load, mut turn) = (now(), Load::new(now()), Turn::default());
+        let mut last_ended = (now(), cpu_time());
         while !self.stop.load(Relaxed) {
             for (arrived, from, datagram) in strays.try_iter() {
                 self.server.handle_datagram(arrived, from, &datagram, self.surroundings.host());
@@ -138,17 +140,20 @@ impl<S: Service, W: Surroundings> Shard<S, W> {
             while let Some(transmit) = self.server.poll_transmit(now(), &mut buffer) {
                 socket.send(transmit.to, &buffer, transmit.segment_size);
                 self.server.limit_window(socket.send_window(transmit.to));
+                match buffer.len() >= DATA_BYTES {
+                    true => turn.bulk_sends += 1,
+                    false => turn.other_packets += 1,
+                }
             }
-            load.note_handshakes(self.server.take_handshakes());
-            let connections = self.stats.connections.get();
-            self.server.set_strain(load.strain(now(), connections, cpu_time));
+            let ended = (now(), cpu_time());
+            (turn.elapsed, turn.cpu_time) = (ended.0 - last_ended.0, ended.1 - last_ended.1);
+            turn.is_filled_up = self.server.has_newcomers() || self.server.is_behind(began);
+            load.note_turn(ended.0, turn);
+            self.server.set_strain(load.strain());
 
-            let mut earliest =
-                if self.server.has_newcomers() { began } else { began + WAKE_INTERVAL };
-            if self.server.is_behind(began) {
-                load.note_unicast_backlog();
-                earliest = began;
-            }
+            let earliest = if turn.is_filled_up { began } else { began + WAKE_INTERVAL };
+            (last_ended, turn) =
+                (ended, Turn { has_backlog: socket.is_behind(), ..Turn::default() });
             // On a quiet shard, nothing would gather, and the pause would only add a wake.
             if began - std::mem::replace(&mut last_began, began) < 2 * WAKE_INTERVAL {
                 socket.gather(earliest);
@@ -159,6 +164,7 @@ impl<S: Service, W: Surroundings> Shard<S, W> {
                 socket.receive(std::mem::take(&mut deadline), &mut |datagram| {
                     let is_fresh = load.note_wait(now() - datagram.arrived);
                     has_fresh |= is_fresh;
+                    turn.other_packets += 1;
                     self.route(&datagram, is_fresh);
                 })?;
                 if has_fresh || !socket.is_behind() {
@@ -182,7 +188,7 @@ impl<S: Service, W: Surroundings> Shard<S, W> {
             _ if is_fresh => {
                 self.server.handle_datagram(*arrived, *from, bytes, self.surroundings.host())
             }
-            _ => self.server.shed_datagram(*arrived, *from, bytes),
+            _ => self.server.shed_datagram(*arrived, *from, bytes, self.surroundings.host()),
         }
     }
 }

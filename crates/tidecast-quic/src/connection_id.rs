@@ -25,6 +25,14 @@ pub fn is_from_newcomer(packet: &[u8]) -> bool {
     matches!(*packet, [0x80..=0xff, _, _, _, _, id_len, ..] if usize::from(id_len) != SERVER_ID_LEN)
 }
 
+/// The start of the ID that a client chooses for its first packets. Any onlooker can read it.
+pub type Mark = [u8; 8];
+
+/// The mark of a packet that [is from a newcomer](is_from_newcomer).
+pub fn mark_of(packet: &[u8]) -> Option<Mark> {
+    packet.get(6..)?.first_chunk().copied()
+}
+
 /// Random connection IDs for which [`shard_of`] gives `shard`.
 #[derive(Clone)]
 pub(crate) struct ShardIds {

@@ -15,7 +15,7 @@ use tidecast_wire::time::Time;
 
 use crate::clock::instant;
 use crate::congestion::SideChannel;
-use crate::connection_id::{CONSOLE_ID_LEN, SERVER_ID_LEN, ShardIds};
+use crate::connection_id::{CONSOLE_ID_LEN, Mark, SERVER_ID_LEN, ShardIds};
 use crate::intake::{Delivery, Intake};
 use crate::packet_number::Head;
 use crate::{Availability, Connection, Probe, Transmit, config};
@@ -33,6 +33,7 @@ pub struct Endpoint {
     side_channel: Arc<SideChannel>,
     rng: StdRng,
     is_swamped: bool,
+    mark: Option<Mark>,
     arena: BytesMut,
     buffer: Vec<u8>,
     /// Datagrams that belong to no open connection.
@@ -86,7 +87,17 @@ impl Endpoint {
         config.cid_generator(move || Box::new(ids.clone())).rng_seed(Some(rng.random()));
         let quic = quinn_proto::Endpoint::new(config.into(), server.map(Arc::new), true, None);
         let (arena, buffer, queued) = Default::default();
-        Self { quic, client: None, side_channel, rng, is_swamped: false, arena, buffer, queued }
+        Self {
+            quic,
+            client: None,
+            side_channel,
+            rng,
+            is_swamped: false,
+            mark: None,
+            arena,
+            buffer,
+            queued,
+        }
     }
 
     /// Says whether an edge has too little time to read all that comes. A missing acknowledgement is
@@ -95,12 +106,19 @@ impl Endpoint {
         self.is_swamped = is_swamped;
     }
 
+    /// Has a console's handshakes begin with a mark.
+    pub fn marked(self, mark: Mark) -> Self {
+        Self { mark: Some(mark), ..self }
+    }
+
     /// Starts a console's handshake.
     pub fn connect(&mut self, now: Time, edge: SocketAddr) -> Result<Connection, ConnectError> {
         let (client, name) = self.client.as_ref().ok_or(ConnectError::NoDefaultClientConfig)?;
         let intake = Box::new(Intake::new());
         let mut config = client.sharing(intake.key.clone());
-        let first_id = ConnectionId::new(&self.rng.random::<[u8; 20]>());
+        let mut first_id: [u8; 20] = self.rng.random();
+        self.mark.inspect(|mark| first_id[..mark.len()].copy_from_slice(mark));
+        let first_id = ConnectionId::new(&first_id);
         config.initial_dst_cid_provider(Arc::new(move || first_id));
         let (handle, quic) = self.quic.connect(instant(now), config, edge, name)?;
         Ok(Connection::new(handle, quic, Some(intake)))

@@ -27,7 +27,7 @@ use std::net::SocketAddr;
 
 pub use acks::DATA_BYTES;
 pub use connection::Connection;
-pub use connection_id::{is_from_newcomer, shard_of};
+pub use connection_id::{Mark, is_from_newcomer, mark_of, shard_of};
 pub use endpoint::{Arrival, Endpoint};
 pub use event::ConnectionEvent;
 pub use intake::Delivery;

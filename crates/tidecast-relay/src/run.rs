@@ -160,6 +160,7 @@ async fn serve(
     let uplink = Uplink {
         profile: profile.clone(),
         network: reporting,
+        key,
         credential: credential.clone(),
         stock: stock.clone(),
         stats,

@@ -1,5 +1,9 @@
-//! A relay's one connection to the fleet: reports go up it, and leases and titles come down.
+//! A relay's connection to the fleet: reports go up it, and leases and titles come down.
+//!
+//! If its edge is late, it dials another and keeps waiting for both. Whichever gives a lease first
+//! is its edge. In a fleet where all are late, giving up each in turn would bring no lease at all.
 
+use std::collections::{BTreeSet, VecDeque};
 use std::io;
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::sync::Arc;
@@ -15,22 +19,29 @@ use tidecast_quic::{Arrival, Connection, ConnectionEvent, Endpoint};
 use tidecast_sender::CurrentLease;
 use tidecast_trust::FLEET_SERVER_NAME;
 use tidecast_wire::message::{Message, Notice, Request};
-use tidecast_wire::relay::{ListedTitle, RELAY_REPORTS, RelayNotice, RelayRequest, RelayState};
+use tidecast_wire::relay::{
+    ListedTitle, RELAY_REPORTS, RelayKey, RelayNotice, RelayRequest, RelayState,
+};
 use tidecast_wire::time::Time;
 
 use crate::caches::Caches;
 use crate::stock::Stock;
 
-/// How long an edge may leave a report unanswered. A relay learns each key 4 s before it is needed.
+/// How long an edge may leave a report unanswered before another is dialled. A relay learns each key 4 s before it
+/// is needed.
 const PATIENCE: Duration = Duration::from_millis(1200);
+/// It is given up after this long.
+const HOPELESS: Duration = Duration::from_secs(6);
 /// The longest pause after an edge has failed it, and after every edge has.
 const PAUSE: (Duration, Duration) = (Duration::from_millis(200), Duration::from_secs(1));
-/// How often it looks for news to report, and for an answer that is late.
-const WATCH: Duration = Duration::from_millis(125);
+/// How often it looks for news to report, and for an answer that is late. The second is while it waits for several.
+const WATCH: (Duration, Duration) = (Duration::from_millis(125), Duration::from_millis(10));
+const NO_ANSWER: &str = "it does not answer";
 
 pub(crate) struct Uplink {
     pub profile: ConsoleProfile,
     pub network: Network,
+    pub key: RelayKey,
     pub credential: String,
     pub stock: Arc<Stock>,
     pub stats: Arc<Stats>,
@@ -44,123 +55,129 @@ struct Stay {
     endpoint: Endpoint,
     connection: Connection,
     socket: Socket,
-    /// The fleet's edges, once this one has given a lease.
-    edges: Option<Vec<SocketAddr>>,
+    has_served: bool,
     /// The titles that this edge has listed.
     titles: Vec<ListedTitle>,
     /// When the oldest report that has no answer was sent.
     unanswered: Option<Time>,
+    next_report: Time,
+    /// When it last reported, how many bytes the relay had sent by then, and which titles it had and was filling.
+    counted: (Time, u64),
+    serves: (Vec<u32>, Vec<u32>),
+}
+
+/// The way round the fleet, since the last lease.
+#[derive(Default)]
+struct Search {
+    /// The fleet's edges, as that lease named them, and the edge that gave it.
+    learned: Vec<SocketAddr>,
+    last_edge: Option<SocketAddr>,
+    untried: VecDeque<SocketAddr>,
+    /// Whether this round has the profile's edges too.
+    is_whole: bool,
+    next_dial: Time,
+    causes: BTreeSet<String>,
+    /// Those that it last warned of.
+    warned: BTreeSet<String>,
 }
 
 impl Uplink {
-    /// Stays with each edge for as long as that answers. It begins with those that it had `learned`.
+    /// Stays with each edge for as long as that answers first. It begins with those that it had `learned`.
     pub fn run(
         self,
         sockets: &dyn Sockets,
-        mut learned: Vec<SocketAddr>,
+        learned: Vec<SocketAddr>,
         stop: &AtomicBool,
     ) -> io::Result<()> {
-        let (mut left, mut last_complaint) = (None, String::new());
+        let (mut search, mut stays) = (Search { learned, ..Search::default() }, Vec::new());
         while !stop.load(Relaxed) {
-            // A slow name server must not cost it its lease, so names wait until the learned edges have failed.
-            let named = self.profile.edges.iter().filter(|_| left.is_none()).flat_map(addresses);
-            let mut edges: Vec<_> = named.chain(learned.clone()).collect();
-            edges.sort();
-            edges.dedup();
-            edges.shuffle(&mut rand::rng());
-            // An edge names the others in the family that reached it, and the other may lead nowhere.
-            edges.sort_by_key(|edge| (!learned.contains(edge), left == Some(*edge)));
-            let (mut was_served, mut causes) = (false, Vec::new());
-            let has_tried_all = left.take().is_none();
-            for edge in edges {
-                let cause = self.dial(sockets, edge).and_then(|mut stay| {
-                    let ended = self.stay(&mut stay, stop);
-                    if let Some(edges) = stay.close() {
-                        (learned, was_served) = (edges, true);
+            let is_late = |stay: &Stay| stay.waited() > PATIENCE;
+            if stays.iter().all(is_late)
+                && let Some(edge) = search.next_edge(&self.profile, !stays.is_empty())
+            {
+                match self.dial(sockets, edge) {
+                    Ok(stay) => stays.push(stay),
+                    Err(cause) => search.note_failure(edge, &cause),
+                }
+            }
+            if stays.is_empty() {
+                sleep(WATCH.1);
+            }
+            let watch = if stays.len() > 1 { WATCH.1 } else { WATCH.0 };
+            for at in (0..stays.len()).rev() {
+                let edge = stays[at].connection.remote_address();
+                match self.attend(&mut stays[at], watch) {
+                    Ok(None) => {}
+                    Ok(Some(learned)) => {
+                        search = Search { learned, last_edge: Some(edge), ..Search::default() };
+                        let served = stays.swap_remove(at);
+                        std::mem::replace(&mut stays, vec![served])
+                            .into_iter()
+                            .for_each(Stay::close);
+                        break;
                     }
-                    ended
-                });
-                let Err(cause) = cause else { return Ok(()) };
-                tracing::debug!(%edge, %cause, "leaving an edge");
-                causes.push(cause.to_string());
-                sleep(PAUSE.0.mul_f32(rand::random()));
-                if was_served {
-                    left = Some(edge);
-                    break;
+                    Err(cause) => {
+                        search.note_failure(edge, &cause);
+                        stays.remove(at).close();
+                    }
                 }
             }
-            if !was_served && !has_tried_all {
-                continue;
-            }
-            causes.sort();
-            causes.dedup();
-            let complaint = if was_served {
-                String::new()
-            } else {
-                format!("no edge gives this relay a lease: {causes:?}")
-            };
-            if !was_served {
-                if complaint != last_complaint {
-                    tracing::warn!("{complaint}");
-                }
-                sleep(PAUSE.1.mul_f32(rand::random()));
-            }
-            last_complaint = complaint;
         }
+        stays.into_iter().for_each(Stay::close);
         Ok(())
     }
 
     fn dial(&self, sockets: &dyn Sockets, edge: SocketAddr) -> io::Result<Stay> {
         let socket = sockets.console(&self.network, edge)?;
-        let mut endpoint = Endpoint::console(self.profile.tls(), FLEET_SERVER_NAME, rand::random());
+        let endpoint = Endpoint::console(self.profile.tls(), FLEET_SERVER_NAME, rand::random());
+        let mut endpoint = endpoint.marked(self.key.mark());
         let connection = endpoint.connect(now(), edge).map_err(io::Error::other)?;
         let mut stay = Stay {
             endpoint,
             connection,
             socket,
-            edges: None,
+            has_served: false,
             titles: Vec::new(),
             unanswered: None,
+            next_report: now(),
+            counted: (now(), self.stats.unicast_bytes.get()),
+            serves: Default::default(),
         };
         stay.send(RelayRequest::Hello(self.credential.clone()));
         Ok(stay)
     }
 
-    /// Returns an error when the edge fails it.
-    fn stay(&self, stay: &mut Stay, stop: &AtomicBool) -> io::Result<()> {
-        let (mut next_report, mut counted) = (now(), (now(), self.stats.unicast_bytes.get()));
-        let mut served = Default::default();
-        while !stop.load(Relaxed) {
-            self.read(stay)?;
-            let sent = now();
-            if stay.unanswered.is_some_and(|since| sent - since > PATIENCE) {
-                return Err(io::Error::other("it does not answer"));
-            }
-            // Consoles load the edges until those know that it can serve, so that is told early.
-            let state = self.stock.state();
-            let serves = (state.titles.clone(), state.filling.clone());
-            if sent >= next_report || serves != served && sent + RELAY_REPORTS / 2 >= next_report {
-                served = serves;
-                let (then, bytes) =
-                    std::mem::replace(&mut counted, (sent, self.stats.unicast_bytes.get()));
-                let seconds = (sent - then).max(RELAY_REPORTS / 2).as_secs_f64();
-                let state = RelayState {
-                    consoles: self.stats.connections.get() as u32,
-                    sent_bps: (8.0 * (counted.1 - bytes) as f64 / seconds) as u64,
-                    prefers_https: self.prefers_https,
-                    ..state
-                };
-                stay.send(RelayRequest::Report { sent, state, caches: self.caches.report(sent) });
-                (next_report, stay.unanswered) =
-                    (sent + RELAY_REPORTS, stay.unanswered.or(Some(sent)));
-            }
-            stay.exchange(next_report.min(sent + WATCH))?;
+    /// Reports if that is due, and waits up to `watch` for news. Returns the fleet's edges if a lease has come, and an
+    /// error when the edge has failed it.
+    fn attend(&self, stay: &mut Stay, watch: Duration) -> io::Result<Option<Vec<SocketAddr>>> {
+        let (sent, state) = (now(), self.stock.state());
+        // Consoles load the edges until those know that it can serve, so that is told early.
+        let serves = (state.titles.clone(), state.filling.clone());
+        let early = if serves == stay.serves { Duration::ZERO } else { RELAY_REPORTS / 2 };
+        if sent + early >= stay.next_report {
+            let (then, bytes) =
+                std::mem::replace(&mut stay.counted, (sent, self.stats.unicast_bytes.get()));
+            let seconds = (sent - then).max(RELAY_REPORTS / 2).as_secs_f64();
+            let state = RelayState {
+                consoles: self.stats.connections.get() as u32,
+                sent_bps: (8.0 * (stay.counted.1 - bytes) as f64 / seconds) as u64,
+                prefers_https: self.prefers_https,
+                ..state
+            };
+            stay.send(RelayRequest::Report { sent, state, caches: self.caches.report(sent) });
+            (stay.next_report, stay.serves) = (sent + RELAY_REPORTS, serves);
+            stay.unanswered.get_or_insert(sent);
         }
-        Ok(())
+        stay.exchange(stay.next_report.min(sent + watch))?;
+        let edges = self.read(stay)?;
+        match stay.waited() > HOPELESS {
+            true => Err(io::Error::other(NO_ANSWER)),
+            false => Ok(edges),
+        }
     }
 
-    fn read(&self, stay: &mut Stay) -> io::Result<()> {
-        let mut notices = Vec::new();
+    fn read(&self, stay: &mut Stay) -> io::Result<Option<Vec<SocketAddr>>> {
+        let (mut notices, mut edges) = (Vec::new(), None);
         while let Some(event) = stay.connection.poll() {
             let mut keep = |message: Message<'_, Notice>| {
                 if let Message::Own(notice) = message {
@@ -187,8 +204,8 @@ impl Uplink {
             match notice {
                 Notice::Relay(RelayNotice::Titles(titles)) => stay.titles = titles,
                 Notice::Relay(RelayNotice::Lease(lease)) => {
-                    stay.unanswered = None;
-                    if stay.edges.replace(lease.edges.clone()).is_none() {
+                    (stay.unanswered, edges) = (None, Some(lease.edges.clone()));
+                    if !std::mem::replace(&mut stay.has_served, true) {
                         tracing::info!(edge = %stay.connection.remote_address(), "reporting to an edge");
                     }
                     self.stock.list(stay.titles.clone(), &lease.demand.iter().copied().collect());
@@ -201,11 +218,52 @@ impl Uplink {
                 _ => {}
             }
         }
-        Ok(())
+        Ok(edges)
+    }
+}
+
+impl Search {
+    /// The edge to dial now, if it is time to. `has_late_edge` is whether the last one is still awaited.
+    fn next_edge(&mut self, profile: &ConsoleProfile, has_late_edge: bool) -> Option<SocketAddr> {
+        if now() < self.next_dial {
+            return None;
+        }
+        if self.untried.is_empty() && std::mem::take(&mut self.is_whole) {
+            self.causes.extend(has_late_edge.then(|| NO_ANSWER.to_owned()));
+            let causes = std::mem::take(&mut self.causes);
+            if causes != self.warned {
+                tracing::warn!("no edge gives this relay a lease: {:?}", Vec::from_iter(&causes));
+            }
+            (self.warned, self.next_dial) = (causes, now() + PAUSE.1.mul_f32(rand::random()));
+            return None;
+        }
+        if self.untried.is_empty() {
+            // A slow name server must not cost it its lease, so names wait until the learned edges have failed.
+            let left = self.last_edge.take();
+            self.is_whole = left.is_none();
+            let named = profile.edges.iter().filter(|_| self.is_whole).flat_map(addresses);
+            let mut edges = Vec::from_iter(BTreeSet::from_iter(named.chain(self.learned.clone())));
+            edges.shuffle(&mut rand::rng());
+            // An edge names the others in the family that reached it, and the other may lead nowhere.
+            edges.sort_by_key(|edge| (!self.learned.contains(edge), left == Some(*edge)));
+            self.untried = edges.into();
+        }
+        self.untried.pop_front()
+    }
+
+    fn note_failure(&mut self, edge: SocketAddr, cause: &io::Error) {
+        tracing::debug!(%edge, %cause, "leaving an edge");
+        self.causes.insert(cause.to_string());
+        self.next_dial = self.next_dial.max(now() + PAUSE.0.mul_f32(rand::random()));
     }
 }
 
 impl Stay {
+    /// How long its edge has owed an answer.
+    fn waited(&self) -> Duration {
+        self.unanswered.map_or(Duration::ZERO, |since| now() - since)
+    }
+
     fn send(&mut self, request: RelayRequest) {
         self.connection.send(&Message::Own(Request::Relay(request)));
     }
@@ -228,16 +286,13 @@ impl Stay {
         )
     }
 
-    /// Returns the fleet's edges, if this one gave a lease.
-    fn close(self) -> Option<Vec<SocketAddr>> {
-        let (Self { mut endpoint, connection, mut socket, edges, .. }, buffer) =
-            (self, &mut Vec::new());
+    fn close(self) {
+        let (Self { mut endpoint, connection, mut socket, .. }, buffer) = (self, &mut Vec::new());
         endpoint.close(now(), connection);
         while let Some(transmit) = endpoint.poll_transmit(buffer) {
             socket.send(transmit.to, buffer, transmit.segment_size);
         }
         socket.flush();
-        edges
     }
 }
 

@@ -65,7 +65,7 @@ impl Servers {
             host.shard = shard_of(&datagram, SHARDS)
                 .unwrap_or_else(|| host.console_at(from).unwrap_or(0) % SHARDS);
             if ailments.shed.is_some_and(|share| rng.random_bool(share)) {
-                servers[host.shard].shed_datagram(arrived, from, &datagram);
+                servers[host.shard].shed_datagram(arrived, from, &datagram, &mut host);
             } else if host.around.scenario.sabotage != Some(Sabotage::IgnoreConsoles) {
                 servers[host.shard].handle_datagram(arrived, from, &datagram, &mut host);
             }

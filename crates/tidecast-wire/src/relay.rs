@@ -70,6 +70,11 @@ impl RelayKey {
         Some(key)
     }
 
+    /// What its relay begins a handshake with, so that an edge can put that ahead of consoles'.
+    pub fn mark(&self) -> [u8; 8] {
+        *self.0.first_chunk().expect("a key is longer")
+    }
+
     /// The key as its relay shows it in TLS (RFC 7250).
     pub fn key_info(&self) -> Vec<u8> {
         [KEY_INFO_PREFIX, &self.0].concat()

@@ -30,6 +30,8 @@ pub(super) struct ConnectionTable {
 pub(super) struct Summary {
     pub address: SocketAddr,
     pub deafness: Range<Time>,
+    /// Whether it came in as a relay's.
+    is_relay: bool,
 }
 
 pub(super) struct Entry {
@@ -47,14 +49,15 @@ pub(super) struct Entry {
 }
 
 impl ConnectionTable {
-    pub fn insert(&mut self, connection: Connection) -> SessionId {
+    pub fn insert(&mut self, connection: Connection, is_relay: bool) -> SessionId {
         let session_id = connection.handle().0;
         if self.entries.len() <= session_id {
             self.entries.resize_with(session_id + 1, || None);
             self.summaries.resize(session_id + 1, None);
         }
         let address = connection.remote_address();
-        self.summaries[session_id] = Some(Summary { address, deafness: Range::default() });
+        self.summaries[session_id] =
+            Some(Summary { address, deafness: Range::default(), is_relay });
         let (closing, unread, unsent, timer, later_timer) = Default::default();
         let entry = Entry {
             connection,
@@ -79,6 +82,10 @@ impl ConnectionTable {
     /// A connection as it was when it last had its turn to send.
     pub fn summary(&self, session_id: SessionId) -> Option<&Summary> {
         self.summaries.get(session_id)?.as_ref()
+    }
+
+    pub fn is_relay(&self, session_id: SessionId) -> bool {
+        self.summary(session_id).is_some_and(|summary| summary.is_relay)
     }
 
     pub fn get_mut(&mut self, session_id: SessionId) -> Option<&mut Entry> {
@@ -126,9 +133,9 @@ impl ConnectionTable {
         let Some(session_id) = self.unsent.pop() else { return };
         let Some(entry) = &mut self.entries[session_id] else { return };
         entry.unsent = false;
-        let (address, deafness) =
-            (entry.connection.remote_address(), entry.connection.deafness(now));
-        self.summaries[session_id] = Some(Summary { address, deafness });
+        let summary = self.summaries[session_id].as_mut().expect("each entry has one");
+        summary.address = entry.connection.remote_address();
+        summary.deafness = entry.connection.deafness(now);
         // Its timers have now run, and may have ended it.
         if entry.connection.is_over() {
             self.mark_unread(session_id);

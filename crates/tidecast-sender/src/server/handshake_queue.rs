@@ -9,8 +9,6 @@ use std::time::Duration;
 
 use tidecast_wire::time::Time;
 
-use crate::base::waiting_list::TURN;
-
 /// Handshakes that begin in a turn that has emptied the socket. Their later packets fill most of one read.
 const AT_ONCE: usize = 8;
 /// The same while datagrams are unread, so that a flood of those can't shut all newcomers out.
@@ -19,6 +17,9 @@ const WITH_BACKLOG: usize = 1;
 const LONGEST_WAIT: Duration = Duration::from_millis(500);
 /// More than a core gets through in that time.
 const CAPACITY: usize = 4096;
+/// A crowd that it has no time for comes back no slower than this, which takes under 1% of a core.
+/// It would otherwise be resting when there is time again.
+const LONGEST_GAP: Duration = Duration::from_millis(1);
 /// The pace is a mean over about this many handshakes.
 const PACE_MEMORY: u32 = 256;
 
@@ -27,6 +28,8 @@ pub(super) type Queued = (Time, SocketAddr, Vec<u8>);
 
 #[derive(Default)]
 pub(super) struct HandshakeQueue {
+    /// Whether the shard's consoles have just left it no time.
+    pub is_paused: bool,
     waiting: VecDeque<Queued>,
     /// How many have begun in this turn.
     begun: usize,
@@ -35,13 +38,14 @@ pub(super) struct HandshakeQueue {
 }
 
 impl HandshakeQueue {
-    pub fn is_empty(&self) -> bool {
-        self.waiting.is_empty()
+    /// Whether any is waiting that the next turn would take.
+    pub fn is_ready(&self) -> bool {
+        !self.waiting.is_empty() && !self.is_paused
     }
 
     /// Whether a datagram that has just been read need not wait. If so, it is counted.
     pub fn lets_pass(&mut self, has_backlog: bool) -> bool {
-        self.is_empty() && self.begin(has_backlog)
+        self.waiting.is_empty() && self.begin(has_backlog)
     }
 
     /// Returns false if it would wait too long.
@@ -58,7 +62,7 @@ impl HandshakeQueue {
 
     /// The next that this turn has time for. `None` ends the turn.
     pub fn pop(&mut self, now: Time, has_backlog: bool) -> Option<Queued> {
-        if self.is_empty() || !self.begin(has_backlog) {
+        if self.waiting.is_empty() || !self.begin(has_backlog) {
             self.begun = 0;
             return None;
         }
@@ -67,12 +71,16 @@ impl HandshakeQueue {
         Some(next)
     }
 
-    /// The time between turns for consoles that ask now, if too many are waiting for this one to join them. One that
-    /// has data leaves most of the queue to those with none. The crowd comes back twice as fast as it is let in,
-    /// since many will have found another edge.
-    pub fn gap_if_full(&self, has_data: bool) -> Option<Duration> {
-        let longest = if has_data { LONGEST_WAIT / 10 } else { LONGEST_WAIT / 2 };
-        (self.wait() > longest).then(|| TURN.min(self.pace.0 / 2))
+    /// Whether too many are waiting for a console to join them. One that has data leaves most of the queue to those
+    /// with none.
+    pub fn is_full(&self, has_data: bool) -> bool {
+        self.wait() > if has_data { LONGEST_WAIT / 10 } else { LONGEST_WAIT / 2 }
+    }
+
+    /// The time between the turns of consoles that it has no time for. They come back twice as fast as they are let
+    /// in, since many will have found another edge.
+    pub fn gap(&self) -> Duration {
+        if self.pace.0.is_zero() { LONGEST_GAP } else { LONGEST_GAP.min(self.pace.0 / 2) }
     }
 
     fn wait(&self) -> Duration {
@@ -80,7 +88,8 @@ impl HandshakeQueue {
     }
 
     fn begin(&mut self, has_backlog: bool) -> bool {
-        let has_time = self.begun < if has_backlog { WITH_BACKLOG } else { AT_ONCE };
+        let most = if has_backlog { WITH_BACKLOG } else { AT_ONCE };
+        let has_time = !self.is_paused && self.begun < most;
         self.begun += usize::from(has_time);
         has_time
     }
@@ -108,7 +117,7 @@ mod tests {
             stale += std::iter::from_fn(|| queue.pop_stale(now)).count();
             begun += std::iter::from_fn(|| queue.pop(now, has_backlog)).count();
         }
-        assert!(queue.gap_if_full(false).is_some());
+        assert!(queue.is_full(false));
         (begun, stale)
     }
 

@@ -7,8 +7,8 @@ use std::time::Duration;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use tidecast_quic::{
-    Arrival, Availability, ConnectionEvent, Endpoint, Incoming, PROBE, Probe, Transmit,
-    is_from_newcomer,
+    Arrival, Availability, ConnectionEvent, Delivery, Endpoint, Incoming, PROBE, Probe, Transmit,
+    is_from_newcomer, mark_of,
 };
 use tidecast_wire::key_pass;
 use tidecast_wire::message::{Message, Request};
@@ -16,7 +16,7 @@ use tidecast_wire::pacer::Pacer;
 use tidecast_wire::refusal::Refusal;
 use tidecast_wire::time::Time;
 
-use super::connection_table::{ConnectionTable, Entry};
+use super::connection_table::ConnectionTable;
 use super::handshake_queue::HandshakeQueue;
 use super::host::{Activity, Host, Hosted};
 use crate::base::blocks::Blocks;
@@ -38,8 +38,8 @@ const BARE_REFUSAL_COST: (Duration, Duration) =
     (Duration::from_millis(1), Duration::from_millis(250));
 /// The most key passes that wait for the next turn, which is as many datagrams as a turn reads, and the most probes.
 const MAX_PASSES: usize = 1024;
-/// A handshake from a relay's address is taken this often however busy the shard is, with bursts of up to the
-/// second. Without its lease a relay serves nobody.
+/// A relay's handshake is taken this often however busy the shard is, with bursts of up to the second. Without its
+/// lease a relay serves nobody.
 const RELAY_COST: (Duration, Duration) = (Duration::from_millis(5), Duration::from_millis(500));
 
 /// What sets one [`Server`] of an edge apart.
@@ -70,10 +70,9 @@ pub struct Server<S = SessionTable> {
     handshakes: usize,
     refusals: Pacer,
     bare_refusals: Pacer,
-    relays: Pacer,
+    /// For handshakes from relays' addresses, and for those with their marks, which any of their consoles can copy.
+    relays: [Pacer; 2],
     newcomers: HandshakeQueue,
-    /// Handshakes that have begun since that was last asked.
-    accepted: u32,
     shard: usize,
     passes: Vec<(SocketAddr, Vec<u8>)>,
     /// These wait for the next turn too, since a thread that was paused knows nothing of its fleet until then. Each
@@ -85,7 +84,7 @@ pub struct Server<S = SessionTable> {
 }
 
 /// Whether a shard has time for a handshake.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 enum Welcome {
     Always,
     IfRoom,
@@ -118,9 +117,8 @@ impl<S: Service> Server<S> {
             handshakes: 0,
             refusals: Pacer::default(),
             bare_refusals: Pacer::default(),
-            relays: Pacer::default(),
+            relays: Default::default(),
             newcomers: HandshakeQueue::default(),
-            accepted: 0,
             shard,
             passes: Vec::new(),
             probes: Vec::new(),
@@ -138,6 +136,7 @@ impl<S: Service> Server<S> {
     /// Says how short of CPU its thread is.
     pub fn set_strain(&mut self, strain: Strain) {
         self.endpoint.set_swamped(strain == Strain::Swamped);
+        self.newcomers.is_paused = strain >= Strain::Busy;
         self.sessions.set_strain(strain);
     }
 
@@ -167,9 +166,7 @@ impl<S: Service> Server<S> {
         }
         if !is_from_newcomer(datagram) || datagram.len() < HANDSHAKE_BYTES {
             self.route(arrived, (from, datagram), Welcome::IfRoom, host);
-        } else if self.sessions.is_relay(from.ip())
-            && self.relays.try_spend(arrived, RELAY_COST.0, RELAY_COST.1)
-        {
+        } else if self.admits_as_relay(arrived, from, datagram) {
             self.route(arrived, (from, datagram), Welcome::Always, host);
         } else if self.newcomers.lets_pass(self.has_backlog) {
             self.route(arrived, (from, datagram), Welcome::IfRoom, host);
@@ -179,24 +176,38 @@ impl<S: Service> Server<S> {
     }
 
     /// Takes in a datagram that has waited too long to be worth reading. Its console would try
-    /// again if it heard nothing, so it is told to hold off, or that there is no room.
-    pub fn shed_datagram(&mut self, arrived: Time, from: SocketAddr, datagram: &[u8]) {
+    /// again if it heard nothing, so it is told to hold off, or that there is no room. A relay's
+    /// is read all the same.
+    pub fn shed_datagram(
+        &mut self,
+        arrived: Time,
+        from: SocketAddr,
+        datagram: &[u8],
+        host: &mut dyn Host,
+    ) {
         self.last_arrival = self.last_arrival.max(arrived);
         // An answer costs little more than a refusal, and keeps a member on its channel.
         if key_pass::is_request(datagram) {
             return self.take_pass(from, datagram);
         }
-        self.shared.stats.dropped_datagrams.add(1);
-        // Even to refuse a handshake takes its keys, and the console also sends probes.
-        if datagram.len() >= HANDSHAKE_BYTES {
-            return;
+        if is_from_newcomer(datagram) && datagram.len() >= HANDSHAKE_BYTES {
+            // Even to refuse a handshake takes its keys, and the console also sends probes.
+            return match self.admits_as_relay(arrived, from, datagram) {
+                true => self.route(arrived, (from, datagram), Welcome::Always, host),
+                false => self.shared.stats.dropped_datagrams.add(1),
+            };
         }
         match self.endpoint.handle(arrived, from, datagram) {
+            Arrival::ForConnection(handle, event) if self.connections.is_relay(handle.0) => {
+                self.deliver(arrived, handle.0, event);
+                return;
+            }
             Arrival::ForConnection(handle, _) => self.sessions.note_flood(arrived, handle.0),
             Arrival::Incoming(incoming) => self.endpoint.refuse(*incoming),
             Arrival::Probe(probe) => _ = self.take_probe(from, probe, false),
             Arrival::ProbeAnswer(_) | Arrival::Dropped => {}
         }
+        self.shared.stats.dropped_datagrams.add(1);
     }
 
     /// Acts on what has arrived, and does what is due.
@@ -274,14 +285,9 @@ impl<S: Service> Server<S> {
         self.sessions_due <= now
     }
 
-    /// Whether newcomers are waiting for its time.
+    /// Whether newcomers are waiting that it has time for.
     pub fn has_newcomers(&self) -> bool {
-        !self.newcomers.is_empty()
-    }
-
-    /// How many handshakes it has begun since the last call.
-    pub fn take_handshakes(&mut self) -> u32 {
-        std::mem::take(&mut self.accepted)
+        self.newcomers.is_ready()
     }
 
     fn turn_away(&mut self, now: Time, datagram: (SocketAddr, &[u8]), host: &mut dyn Host) {
@@ -300,15 +306,7 @@ impl<S: Service> Server<S> {
         host: &mut dyn Host,
     ) {
         let used = match self.endpoint.handle(arrived, from, datagram) {
-            Arrival::ForConnection(handle, event) => {
-                self.sessions.prefetch(handle.0);
-                let entry = self.connections.mark_unread(handle.0);
-                let deliver = |entry: &mut Entry| {
-                    entry.heard = arrived;
-                    self.endpoint.deliver(&mut entry.connection, event)
-                };
-                entry.map(deliver).is_some()
-            }
+            Arrival::ForConnection(handle, event) => self.deliver(arrived, handle.0, event),
             Arrival::Incoming(incoming) => self.answer(arrived, *incoming, welcome, host),
             Arrival::Probe(probe) => self.take_probe(from, probe, true),
             Arrival::ProbeAnswer(_) | Arrival::Dropped => false,
@@ -316,6 +314,23 @@ impl<S: Service> Server<S> {
         if !used {
             self.shared.stats.dropped_datagrams.add(1);
         }
+    }
+
+    /// Returns whether the connection still exists.
+    fn deliver(&mut self, arrived: Time, session_id: SessionId, delivery: Delivery) -> bool {
+        self.sessions.prefetch(session_id);
+        let Some(entry) = self.connections.mark_unread(session_id) else { return false };
+        entry.heard = arrived;
+        self.endpoint.deliver(&mut entry.connection, delivery);
+        true
+    }
+
+    /// Whether a handshake's first datagram is to go ahead of all others. If so, it is counted.
+    fn admits_as_relay(&mut self, now: Time, from: SocketAddr, datagram: &[u8]) -> bool {
+        let Some(relays) = self.sessions.relays() else { return false };
+        let signs = [relays.has_address(from.ip()), relays.has_mark(mark_of(datagram))];
+        let mut pacers = self.relays.iter_mut().zip(signs);
+        pacers.any(|(pacer, has_sign)| has_sign && pacer.try_spend(now, RELAY_COST.0, RELAY_COST.1))
     }
 
     /// Returns whether there was room for it.
@@ -340,9 +355,15 @@ impl<S: Service> Server<S> {
         }
         let mut waiting_list = self.shared.waiting_list();
         let is_outranked = waiting_list.ahead_of(moment.now, probe) >= sessions.free_places();
-        let is_full = matches!(said, Availability::Full(_)) || is_outranked || !is_fresh;
-        let gap = is_full.then_some(TURN).or_else(|| self.newcomers.gap_if_full(probe.has_data));
-        gap.map_or(said, |gap| waiting_list.turn_away(moment.now, probe, self.shard, gap))
+        let lacks_time = sessions.is_strained() || !is_fresh;
+        let gap = if is_outranked || matches!(said, Availability::Full(_)) && !lacks_time {
+            TURN
+        } else if lacks_time || self.newcomers.is_full(probe.has_data) {
+            self.newcomers.gap()
+        } else {
+            return said;
+        };
+        waiting_list.turn_away(moment.now, probe, self.shard, gap)
     }
 
     fn take_pass(&mut self, from: SocketAddr, datagram: &[u8]) {
@@ -398,7 +419,9 @@ impl<S: Service> Server<S> {
             Welcome::Never => true,
         };
         let is_busy = too_costly || self.handshakes >= MAX_HANDSHAKES;
-        if !is_busy && self.handshakes >= RETRY_PAST && !incoming.remote_address_validated() {
+        // A second try would have lost its mark.
+        let is_trusted = welcome == Welcome::Always || incoming.remote_address_validated();
+        if !is_busy && self.handshakes >= RETRY_PAST && !is_trusted {
             self.endpoint.retry(incoming);
         } else if is_busy || !self.sessions.afford_handshake(now, incoming.remote_address().ip()) {
             self.shared.stats.bare_refusals.add(1);
@@ -406,11 +429,10 @@ impl<S: Service> Server<S> {
         } else {
             let Some(connection) = self.endpoint.accept(now, incoming) else { return false };
             let address = connection.remote_address();
-            let session_id = self.connections.insert(connection);
+            let session_id = self.connections.insert(connection, welcome == Welcome::Always);
             host.observe(session_id, Activity::Opened(address));
             self.sessions.connect(now, session_id);
             self.handshakes += 1;
-            self.accepted += 1;
         }
         true
     }

@@ -17,6 +17,7 @@ mod identity;
 mod key_slots;
 mod keyring;
 mod lateness;
+mod listed_relays;
 mod lull;
 mod outage;
 mod pass_holders;

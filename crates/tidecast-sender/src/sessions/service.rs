@@ -8,6 +8,7 @@ use tidecast_wire::refusal::Refusal;
 use tidecast_wire::time::Time;
 
 use super::connections::{Connections, SessionId};
+use super::listed_relays::ListedRelays;
 use super::pass_holders::PassAnswer;
 use super::strain::Strain;
 use super::table::SessionTable;
@@ -25,8 +26,8 @@ pub trait Service {
     fn is_strained(&self) -> bool;
     fn free_places(&self) -> u64;
     fn refuses_all(&self) -> bool;
-    fn is_relay(&self, _address: IpAddr) -> bool {
-        false
+    fn relays(&self) -> Option<&ListedRelays> {
+        None
     }
     /// Whether to spend any time on a datagram from a console that has no connection.
     fn hear_newcomer(&mut self, _now: Time) -> bool {
@@ -107,8 +108,8 @@ impl Service for SessionTable {
         self.refuses_all()
     }
 
-    fn is_relay(&self, address: IpAddr) -> bool {
-        self.is_relay(address)
+    fn relays(&self) -> Option<&ListedRelays> {
+        Some(self.relays())
     }
 
     fn afford_handshake(&self, now: Time, address: IpAddr) -> bool {

@@ -234,7 +234,7 @@ impl Session {
     /// A shard that is swamped sends keys early with a hold, since its next look may come late.
     pub fn review(&mut self, turn: f32, context: Context<'_>, tell: Tell<'_>) {
         let Context { moment, shared, fleet_view, strain, .. } = context;
-        self.fetches.is_rationed &= strain != Strain::None;
+        self.fetches.is_rationed &= strain >= Strain::Full;
         self.grants.count_lateness(moment, shared);
         let is_in_touch = self.progress.is_fresh(moment.now) && !self.contact.is_link_jammed;
         let (latest, earliest) =

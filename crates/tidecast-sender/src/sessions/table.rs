@@ -6,7 +6,7 @@ mod passes;
 mod receipts;
 mod sweep;
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::net::{IpAddr, Ipv6Addr};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
@@ -17,7 +17,6 @@ use rand::{Rng, SeedableRng};
 use tidecast_quic::{Availability, Probe};
 use tidecast_wire::key_pass::SealingKey;
 use tidecast_wire::message::{Message, Notice, Request, ToConsole, ToEdge, WAITING_REPORTS};
-use tidecast_wire::network_map::NetworkMap;
 use tidecast_wire::processor::prefetch;
 use tidecast_wire::refusal::Refusal;
 use tidecast_wire::relay::RelayRequest;
@@ -28,6 +27,7 @@ use super::connections::{Connections, SessionId, Tell};
 use super::identity::Identity;
 use super::key_slots::KeySlots;
 use super::keyring::Keyrings;
+use super::listed_relays::ListedRelays;
 use super::lull::Lull;
 use super::outage::Outage;
 use super::pass_holders::PassHolders;
@@ -69,8 +69,7 @@ pub struct SessionTable {
     handover: (u64, usize),
     silence: Silence,
     outage: Outage,
-    /// The addresses of the relays in a map.
-    relays: (Option<Arc<NetworkMap>>, BTreeSet<IpAddr>),
+    relays: ListedRelays,
     strain: Strain,
     /// When the next turn of unicast may be, while it is swamped or has a backlog.
     swamped_turn: Time,
@@ -175,7 +174,7 @@ impl SessionTable {
 
     /// Whether its thread is out of CPU.
     pub fn is_strained(&self) -> bool {
-        self.strain != Strain::None
+        self.strain >= Strain::Full
     }
 
     /// For how many more consoles the edge has room.
@@ -188,9 +187,9 @@ impl SessionTable {
         self.is_strained() || self.free_places() == 0 || self.outage.is_on
     }
 
-    /// Whether the map has a relay at this address.
-    pub fn is_relay(&self, address: IpAddr) -> bool {
-        self.relays.1.contains(&address.to_canonical())
+    /// The relays in the map.
+    pub fn relays(&self) -> &ListedRelays {
+        &self.relays
     }
 
     /// Whether the links to an address have room for a handshake. If so, it is charged to them.
@@ -425,7 +424,7 @@ impl SessionTable {
         if moment.now >= self.last_sweep + tick {
             self.fleet_view = self.shared.fleet_view();
             self.outage.review(moment.now, in_service(moment, &self.fleet_view, connections));
-            self.follow_map(moment);
+            self.relays.follow(&moment.catalogue.network);
             self.shared.port.review(moment.now, self.shared.stats.multicast_bytes.get());
             self.shared.port.share_among(self.fleet_view.links.fetching());
             self.review_passes(moment, moment.now - self.last_sweep, connections);
@@ -442,15 +441,6 @@ impl SessionTable {
         let deadlines =
             [next_turn, self.silence.deadline(), self.give_receipts(moment.now, connections)];
         deadlines.into_iter().flatten().fold(self.last_sweep + tick, Time::min)
-    }
-
-    fn follow_map(&mut self, moment: Moment<'_>) {
-        let map = &moment.catalogue.network;
-        if self.relays.0.as_ref().map(Arc::as_ptr) != map.as_ref().map(Arc::as_ptr) {
-            let relays = map.iter().flat_map(|map| map.relays());
-            let addresses = relays.flat_map(|relay| relay.addresses()).map(|it| it.ip());
-            self.relays = (map.clone(), addresses.collect());
-        }
     }
 
     /// Ends a session, and leaves its console time to read a last word.

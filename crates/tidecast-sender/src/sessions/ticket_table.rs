@@ -266,7 +266,7 @@ impl Service for TicketTable {
     }
 
     fn is_strained(&self) -> bool {
-        self.strain != Strain::None
+        self.strain >= Strain::Full
     }
 
     fn free_places(&self) -> u64 {

@@ -1,19 +1,22 @@
 //! The limits on floods, through a whole server and real QUIC.
 
+use std::net::SocketAddr;
+
 use tempfile::TempDir;
-use tidecast_quic::{Arrival, ConnectionEvent, Endpoint};
+use tidecast_quic::{Arrival, Connection, ConnectionEvent, Endpoint, Mark};
 use tidecast_sender::{Host, Server, ServerConfig, Strain};
 use tidecast_trust::{EdgeConfig, EdgeSpec, FLEET_SERVER_NAME, FleetDir, FleetSpec};
 use tidecast_wire::catalogue::Catalogue;
 use tidecast_wire::ids::EdgeId;
 use tidecast_wire::key_pass;
 use tidecast_wire::message::{Message, Notice, Request, ToEdge};
+use tidecast_wire::network_map::Relay;
 use tidecast_wire::refusal::Refusal;
 use tidecast_wire::token::Claims;
 
 use crate::relays::{relay, set_relays};
 use crate::test_shard::TestShard;
-use crate::{address, moment, provider, room_for, title_name};
+use crate::{Edge, address, moment, provider, room_for, title_name};
 
 struct Trusting;
 
@@ -65,12 +68,19 @@ fn a_datagram_that_starts_like_a_key_pass_gets_no_more_bytes_than_it_has() {
     assert_eq!(answers, (18..40).count(), "each that is as long as a probe is answered as one");
 }
 
-/// A relay that can't connect serves none of its homes, and they would all turn to the edges.
-#[test]
-fn an_edge_that_is_out_of_cpu_still_shakes_hands_with_a_relay() {
-    let (folder, listed) = (tempfile::tempdir().unwrap(), relay(7, 0, 1));
-    let (fleet, config) = fleet_in(&folder);
-    let handshakes_of = |from| {
+/// A server whose map lists a relay, and a client that has yet to shake hands with it.
+struct Meeting {
+    edge: Edge,
+    server: Server,
+    client: Endpoint,
+    connection: Connection,
+    from: SocketAddr,
+}
+
+impl Meeting {
+    fn new(listed: &Relay, from: SocketAddr, mark: Mark) -> Self {
+        let folder = tempfile::tempdir().unwrap();
+        let (fleet, config) = fleet_in(&folder);
         let mut shard = TestShard::new(room_for(10));
         set_relays(&mut shard.edge, vec![listed.clone()]);
         shard.run_until(30_000);
@@ -78,15 +88,65 @@ fn an_edge_that_is_out_of_cpu_still_shakes_hands_with_a_relay() {
         let config = ServerConfig { tls, shard: 0, shards: 1, seed: [1; 32] };
         let mut server = Server::new(edge.shared.clone(), config);
         server.handle_timeout(moment(edge.now, &edge.catalogue), &mut edge.store, &mut Trusting);
-        server.set_strain(Strain::Full);
-        let mut client =
-            Endpoint::console(fleet.console_profile().tls(), FLEET_SERVER_NAME, [2; 32]);
-        let (mut connection, mut buffer) = (client.connect(edge.now, address(1)).unwrap(), vec![]);
-        let sent = client.transmit(edge.now, &mut connection, &mut buffer).unwrap();
-        server.handle_datagram(edge.now, from, &buffer[..sent.segment_size], &mut Trusting);
-        server.take_handshakes()
-    };
-    assert_eq!([listed.address, address(9)].map(handshakes_of), [1, 0]);
+        let client = Endpoint::console(fleet.console_profile().tls(), FLEET_SERVER_NAME, [2; 32]);
+        let mut client = client.marked(mark);
+        let connection = client.connect(edge.now, address(1)).unwrap();
+        Self { edge, server, client, connection, from }
+    }
+
+    /// Makes a few round trips under this strain. Returns how the handshake has ended, if it has.
+    fn exchange(&mut self, strain: Strain) -> Option<bool> {
+        let (Self { edge, server, client, connection, from }, mut buffer) = (self, Vec::new());
+        server.set_strain(strain);
+        for _ in 0..3 {
+            edge.tick();
+            while let Some(sent) = client.transmit(edge.now, connection, &mut buffer) {
+                for datagram in buffer.chunks(sent.segment_size) {
+                    match strain {
+                        Strain::Swamped => {
+                            server.shed_datagram(edge.now, *from, datagram, &mut Trusting)
+                        }
+                        _ => server.handle_datagram(edge.now, *from, datagram, &mut Trusting),
+                    }
+                }
+            }
+            server.handle_timeout(
+                moment(edge.now, &edge.catalogue),
+                &mut edge.store,
+                &mut Trusting,
+            );
+            while let Some(sent) = server.poll_transmit(edge.now, &mut buffer) {
+                for datagram in buffer.chunks(sent.segment_size) {
+                    if let Arrival::ForConnection(_, event) =
+                        client.handle(edge.now, address(1), datagram)
+                    {
+                        client.deliver(connection, event);
+                    }
+                }
+            }
+        }
+        connection.poll().map(|event| matches!(event, ConnectionEvent::Connected))
+    }
+}
+
+/// A relay that can't connect serves none of its homes, and they would all turn to the edges.
+#[test]
+fn an_edge_that_is_out_of_cpu_still_shakes_hands_with_a_relay() {
+    let listed = relay(7, 0, 1);
+    let callers = [(listed.address, [0; 8]), (address(9), listed.key.mark()), (address(9), [0; 8])];
+    for strain in [Strain::Busy, Strain::Full, Strain::Swamped] {
+        let connects =
+            |(from, mark)| Meeting::new(&listed, from, mark).exchange(strain) == Some(true);
+        assert_eq!(callers.map(connects), [true, true, false], "{strain:?}");
+    }
+}
+
+#[test]
+fn a_newcomer_waits_for_a_busy_shard_and_is_refused_by_a_full_one() {
+    let meeting = || Meeting::new(&relay(7, 0, 1), address(9), [0; 8]);
+    let mut waiting = meeting();
+    assert_eq!([Strain::Busy, Strain::None].map(|it| waiting.exchange(it)), [None, Some(true)]);
+    assert_eq!(meeting().exchange(Strain::Full), Some(false));
 }
 
 #[test]

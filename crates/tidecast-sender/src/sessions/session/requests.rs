@@ -116,7 +116,7 @@ impl Session {
         let is_open = self.attachment.opening()[usize::from(channel)] > 0;
         // Each member adds a deadline. Refusing those of a dead edge would only make a flood of unicast.
         let is_first = !self.grants.has_ever_joined() && self.progress.earlier.is_none();
-        self.fetches.is_rationed = is_open && is_first && context.strain != Strain::None;
+        self.fetches.is_rationed = is_open && is_first && context.strain >= Strain::Full;
         let granted = is_open
             && !self.fetches.is_rationed
             && self.joins.try_spend(moment.now, JOIN_COST, BURST)
