@@ -147,6 +147,8 @@ pub struct LineCounters {
     pub video: Option<VideoCounters>,
     /// The multicast bytes that came while the console was stopped.
     pub unheard_bytes: u64,
+    /// Packets that the host lost between the line and the console, although that was reading.
+    pub unplanned_drops: u64,
 }
 
 /// What a game suffered. Lag is a packet's time beyond the line's own delay, in whole milliseconds.

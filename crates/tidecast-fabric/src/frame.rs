@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 /// The last byte is the format's version.
 const MAGIC: [u8; 4] = *b"TCF\x02";
 
-/// The largest frame. It crosses a 60,000-byte MTU whole.
+/// The largest frame.
 pub const MAX_FRAME: usize = 58_000;
 /// The largest UDP payload in a 1,500-byte IPv4 packet.
 pub const MAX_PAYLOAD: usize = 1472;
@@ -54,7 +54,7 @@ pub enum Kind {
     Joins = 1,
     /// Nothing: the socket is closing.
     Goodbye = 2,
-    /// A message from one node to another.
+    /// Nothing: one node has dialled another.
     Peer = 3,
 }
 

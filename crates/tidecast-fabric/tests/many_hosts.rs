@@ -85,3 +85,16 @@ fn unicast_goes_straight_between_a_consoles_host_and_its_edges() {
     assert_eq!([total.links[0].unicast.total(), total.lines[1].unicast_bytes], [19_000; 2]);
     assert_eq!(total.health.unplanned_drops, 0);
 }
+
+#[test]
+fn a_host_that_starts_late_loses_nothing() {
+    let (fabric, mut nodes) = start_hosts(topology(1, 1), 2, 1);
+    drop(nodes.remove(0));
+    // The console's host dials in vain until the edge's is back.
+    let mut console = console(&fabric, 0);
+    send(&mut console, tidecast_fabric::edge_address(0), 1..=4);
+    until("the uplink", || nodes[0].counters().lines[0].upstream_packets == 4);
+    nodes.push(Node::start(&fabric, 0, Options::default()).unwrap().0);
+    until("the packets", || nodes[1].counters().links[0].upstream_packets.total() == 4);
+    assert_eq!(stop(nodes).health.unplanned_drops, 0);
+}

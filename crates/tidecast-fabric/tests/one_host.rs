@@ -238,6 +238,17 @@ fn packets_that_never_reached_the_node_are_unplanned_drops() {
 }
 
 #[test]
+fn a_consoles_unplanned_drops_are_counted_for_its_line() {
+    let node = start(topology(1, 2));
+    let joins = Header::new(node.fabric().id, Kind::Joins, Party::Console(1), 7);
+    let socket = UdpSocket::bind((Ipv4Addr::LOCALHOST, 0)).unwrap();
+    let frame = [&Header { overrun: 25, ..joins }.encode()[..], &[0]].concat();
+    socket.send_to(&frame, node.fabric().placement.hosts[0]).unwrap();
+    let drops = || Vec::from_iter(node.counters().lines.iter().map(|line| line.unplanned_drops));
+    until("the count", || drops() == [0, 25]);
+}
+
+#[test]
 fn malformed_datagrams_are_counted_and_harm_nothing() {
     let node = start(topology(1, 1));
     let Network::Fabric(attachment) = node.fabric().console_network(0) else {

@@ -49,6 +49,7 @@ struct Home {
     socket: Option<(Outlet, Losses)>,
     /// The last socket's session, whose late frames must not take the line back.
     replaced: Option<u64>,
+    unplanned_drops: u64,
     sockets: u16,
     moves: u8,
 }
@@ -69,6 +70,7 @@ impl Consoles {
                 watched: true,
                 socket: None,
                 replaced: None,
+                unplanned_drops: 0,
                 sockets: 0,
                 moves: 0,
             }));
@@ -107,8 +109,9 @@ impl Consoles {
     /// Accounts for a frame of `packets`, and finds the home that it came from.
     pub fn heard(&mut self, header: &Header, packets: usize) -> Option<usize> {
         let index = *self.by_session.get(&header.session)?;
-        let (_, losses) = self.homes[index].socket.as_mut()?;
-        losses.note(header, packets, &mut self.health);
+        let home = &mut self.homes[index];
+        let drops = home.socket.as_mut()?.1.note(header, packets, &mut self.health);
+        home.unplanned_drops = home.unplanned_drops.saturating_add(drops);
         Some(index)
     }
 
@@ -210,6 +213,7 @@ impl Consoles {
         for (home, counters) in self.homes.iter().zip(lines) {
             home.uplink.add_to(counters);
             counters.membership_changes = home.gateway.changes;
+            counters.unplanned_drops = home.unplanned_drops;
         }
     }
 

@@ -20,6 +20,9 @@ const LONGEST_HOLD: Nanos = 360 * MILLISECOND;
 const SMALL_BATCH: u64 = 32_000;
 /// A fast line's batch is cut off here, well within what its console's socket holds.
 const LARGE_BATCH: u64 = 1_500_000;
+/// After a host was late, a console is given its packets only this many times as fast as its line
+/// brought them. All at once they would overflow its socket.
+const CATCHING_UP: Nanos = 3;
 
 /// One worker's handle on a batch. Counting its lines' references atomically would cost more than the model does.
 #[allow(clippy::redundant_allocation)]
@@ -34,6 +37,8 @@ pub(super) struct DeliveryQueue {
     /// When to hand over next.
     pub due: Nanos,
     pub last_sent: Nanos,
+    /// While it catches up, when the console has had time for the last batch.
+    paused_until: Nanos,
 }
 
 struct HeldPacket {
@@ -54,6 +59,7 @@ impl DeliveryQueue {
             outlet: None,
             due: Nanos::MAX,
             last_sent: 0,
+            paused_until: 0,
         }
     }
 
@@ -79,7 +85,7 @@ impl DeliveryQueue {
     }
 
     pub fn deadline(&self, arrives: Nanos, multicast: bool) -> Nanos {
-        if multicast { arrives + self.hold } else { arrives }
+        self.paused_until.max(if multicast { arrives + self.hold } else { arrives })
     }
 
     /// The console left a flow at `left`, and would not have been given what arrived later.
@@ -89,12 +95,15 @@ impl DeliveryQueue {
         });
     }
 
-    /// Sends all that has arrived by `now`, in one frame at least. Returns when the rest is due.
+    /// Sends what has arrived by `now`, in one frame at least. Returns when the rest is due.
     pub fn hand_over(&mut self, now: Nanos, port: &mut Port, table: &mut Table) -> Nanos {
         let Some(outlet) = &mut self.outlet else { return Nanos::MAX };
+        let pause = self.hold.max(USUAL_HOLD);
+        let until =
+            self.packets.front().map_or(now, |it| now.min(it.arrives + CATCHING_UP * pause));
         loop {
             table.clear();
-            let arrived = self.packets.iter().take_while(|held| held.arrives <= now);
+            let arrived = self.packets.iter().take_while(|held| held.arrives <= until);
             let count = arrived.take_while(|held| table.push(held.entry())).count();
             port.send(
                 outlet,
@@ -104,11 +113,12 @@ impl DeliveryQueue {
             port.health.note_lag(now.saturating_sub(self.due), count);
             self.unicast_packets -=
                 self.packets.drain(..count).filter(|held| !held.multicast).count();
-            if self.packets.front().is_none_or(|next| next.arrives > now) {
+            if self.packets.front().is_none_or(|next| next.arrives > until) {
                 break;
             }
         }
         self.last_sent = now;
+        self.paused_until = if until < now { now + pause } else { 0 };
         let unicast =
             (self.unicast_packets > 0).then(|| self.packets.iter().find(|held| !held.multicast));
         let urgent = self.packets.front().into_iter().chain(unicast.flatten());

@@ -15,12 +15,12 @@ use crate::summary::TallyReport;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) enum Message {
-    /// Packets that have crossed the shared links. `sequence` counts those sent before, either way.
-    Down { sequence: u64, packets: Vec<Downstream> },
+    /// Packets that have crossed the shared links.
+    Down(Vec<Downstream>),
     /// The same in tallies.
-    Tallies { sequence: u64, report: TallyReport },
+    Tallies(TallyReport),
     /// Packets that have come up their lines, for an edge on the receiving host.
-    Up { sequence: u64, packets: Vec<Upstream> },
+    Up(Vec<Upstream>),
     /// Lines on the sending host need these flows under these links, or no longer do.
     Interest { form: Form, wanted: bool, flows: Vec<(Flow, u32)> },
     /// The sending host is running, and this many of its consoles hear each edge.
@@ -50,35 +50,49 @@ pub(crate) struct Upstream {
     pub payload: Bytes,
 }
 
-impl Downstream {
-    /// At least its encoded length.
-    pub fn size(&self) -> usize {
-        self.payload.len() + 32 + 16 * self.arrivals.len()
-    }
-}
-
-impl Upstream {
-    /// At least its encoded length.
-    pub fn size(&self) -> usize {
-        self.payload.len() + 32
-    }
-}
-
 impl Message {
-    /// Reads a message for `host`. Every index in what it returns is in range.
-    pub fn decode(body: &[u8], fabric: &Fabric, host: usize) -> Result<Self, Malformed> {
-        let message = postcard::from_bytes(body).map_err(|_| Malformed::Length)?;
+    pub fn encode(&self) -> Bytes {
+        postcard::to_stdvec(self).expect("messages always encode").into()
+    }
+
+    /// Reads messages for `host`. Every index in what it returns is in range.
+    pub fn decode_all(
+        mut body: &[u8],
+        fabric: &Fabric,
+        host: usize,
+    ) -> Result<Vec<Self>, Malformed> {
+        let mut messages = Vec::new();
+        while !body.is_empty() {
+            let message: Self;
+            (message, body) = postcard::take_from_bytes(body).map_err(|_| Malformed::Length)?;
+            if !message.is_valid(fabric, host) {
+                return Err(Malformed::Invalid("message"));
+            }
+            messages.push(message);
+        }
+        Ok(messages)
+    }
+
+    /// How many packets its loss would count as.
+    pub fn packets(&self) -> u64 {
+        match self {
+            Self::Down(packets) => packets.len() as u64,
+            Self::Up(packets) => packets.len() as u64,
+            Self::Tallies(report) => report.flows.len() as u64,
+            Self::Interest { .. } | Self::Alive { .. } | Self::Demand(_) => 0,
+        }
+    }
+
+    fn is_valid(&self, fabric: &Fabric, host: usize) -> bool {
         let is_link = |link: u32| (link as usize) < fabric.topology.links.len();
         let is_here = |edge: usize| fabric.find_edge(edge) == Some(host);
-        let valid = match &message {
-            Self::Down { packets, .. } => packets.iter().all(|packet| {
+        match self {
+            Self::Down(packets) => packets.iter().all(|packet| {
                 packet.payload.len() <= MAX_PAYLOAD
                     && packet.arrivals.iter().all(|&(link, _)| is_link(link))
             }),
-            Self::Tallies { report, .. } => {
-                report.flows.iter().all(|it| it.witness.len() <= MAX_PAYLOAD)
-            }
-            Self::Up { packets, .. } => packets.iter().all(|packet| {
+            Self::Tallies(report) => report.flows.iter().all(|it| it.witness.len() <= MAX_PAYLOAD),
+            Self::Up(packets) => packets.iter().all(|packet| {
                 packet.payload.len() <= MAX_PAYLOAD
                     && is_here(packet.edge)
                     && packet.link.is_some_and(is_link)
@@ -88,8 +102,7 @@ impl Message {
             }
             Self::Alive { reach, .. } => reach.len() == fabric.topology.edges,
             Self::Demand(demand) => demand.len() == fabric.topology.links.len(),
-        };
-        if valid { Ok(message) } else { Err(Malformed::Invalid("message")) }
+        }
     }
 
     /// Passes every time in it through `convert`.
@@ -99,16 +112,14 @@ impl Message {
                 Moment { at: convert(moment.at), held_up: moment.held_up.min(u32::MAX.into()) };
         };
         match self {
-            Self::Down { packets, .. } => {
+            Self::Down(packets) => {
                 for packet in packets {
                     packet.stamp = packet.stamp.map(&convert);
                     packet.arrivals.iter_mut().for_each(|(_, moment)| rebase(moment));
                 }
             }
-            Self::Up { packets, .. } => {
-                packets.iter_mut().for_each(|packet| rebase(&mut packet.moment))
-            }
-            Self::Tallies { report, .. } => {
+            Self::Up(packets) => packets.iter_mut().for_each(|packet| rebase(&mut packet.moment)),
+            Self::Tallies(report) => {
                 report.flows.iter_mut().for_each(|flow| flow.stamp = convert(flow.stamp))
             }
             Self::Interest { .. } | Self::Alive { .. } | Self::Demand(_) => {}
@@ -116,8 +127,8 @@ impl Message {
     }
 }
 
-/// Reads a message between nodes as `host` would, and returns it encoded again. It is public only to be fuzzed.
+/// Reads messages between nodes as `host` would, and returns them encoded again. It is public only to be fuzzed.
 #[doc(hidden)]
 pub fn recode_peer_message(body: &[u8], fabric: &Fabric, host: usize) -> Option<Vec<u8>> {
-    postcard::to_stdvec(&Message::decode(body, fabric, host).ok()?).ok()
+    Some(Message::decode_all(body, fabric, host).ok()?.iter().flat_map(Message::encode).collect())
 }

@@ -29,7 +29,7 @@ use rustc_hash::FxHashMap;
 
 use self::consoles::Consoles;
 use self::edges::Edges;
-use self::peers::Peers;
+use self::peers::Wires;
 use self::port::Port;
 use self::summarised::Summarised;
 use self::switch::{Outputs, Switch};
@@ -89,7 +89,12 @@ impl Node {
         fabric.check(host)?;
         let mut fabric = fabric.clone();
         let sockets = listen(&mut fabric, host)?;
-        let fabric = Arc::new(fabric);
+        let (fabric, waker) = (Arc::new(fabric), Waker::new()?);
+        let mut address = fabric.placement.hosts[host];
+        if !address.ip().is_loopback() {
+            address.set_ip(Ipv4Addr::UNSPECIFIED.into());
+        }
+        let wires = Wires::start(&fabric, (host, address), &waker)?;
 
         let shares = share_lines(&fabric, host, options.workers);
         let (closed, closed_sessions) = sync_channel(WORK_BACKLOG);
@@ -111,14 +116,10 @@ impl Node {
             (host, Calendar { boot: nanos(unix_now).saturating_sub(nanos_now()) }),
             Edges::new(Port::open(fabric.id, host)?, fabric.topology.servers()),
             Consoles::new(Arc::clone(&fabric), &shares),
-            Peers::new(Arc::clone(&fabric), host, sockets[0].try_clone()?),
+            wires,
             Outputs { workers: inboxes, closed_sessions, taps: feeds },
         );
-        let shared = Arc::new(Shared {
-            switch: Mutex::new(switch),
-            waker: Waker::new()?,
-            stopping: false.into(),
-        });
+        let shared = Arc::new(Shared { switch: Mutex::new(switch), waker, stopping: false.into() });
         let running = Arc::clone(&shared);
         let switch_thread = Some(spawn("fabric-switch", move || running.run(&sockets))?);
         Ok((
@@ -297,7 +298,8 @@ impl Shared {
             let started = nanos_now();
             let mut switch = self.lock();
             let readable = sockets.iter().enumerate().filter(|(index, _)| ready >> index & 1 == 1);
-            let behind = readable.filter(|(_, socket)| switch.read(socket)).count() > 0;
+            let unread = readable.filter(|(_, socket)| switch.read(socket)).count();
+            let behind = switch.read_wires() || unread > 0;
             let due = switch.finish_round(started, nanos_now());
             drop(switch);
             if stopping {
@@ -308,24 +310,16 @@ impl Shared {
                     (started + TICK).saturating_sub(nanos_now()),
                 ));
             }
-            wait = due.saturating_sub(nanos_now());
+            wait = if behind { 0 } else { due.saturating_sub(nanos_now()) };
         }
     }
 }
 
-/// Binds the host's port, and records which it was.
+/// Binds the port to which this host's own processes come, and records which it was.
 fn listen(fabric: &mut Fabric, host: usize) -> io::Result<Vec<UdpSocket>> {
     let mut address = fabric.placement.hosts[host];
-    // Other hosts come to the given address, and this host's own processes to loopback.
     if !address.ip().is_loopback() {
-        address.set_ip(
-            if fabric.placement.hosts.len() > 1 {
-                Ipv4Addr::UNSPECIFIED
-            } else {
-                Ipv4Addr::LOCALHOST
-            }
-            .into(),
-        );
+        address.set_ip(Ipv4Addr::LOCALHOST.into());
     }
     let sockets = udp::bind_shared(address, SOCKETS, SOCKET_BUFFER)?;
     fabric.placement.hosts[host].set_port(sockets[0].local_addr()?.port());

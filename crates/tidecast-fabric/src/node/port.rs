@@ -93,7 +93,8 @@ pub(super) struct Losses {
 }
 
 impl Losses {
-    pub fn note(&mut self, header: &Header, packets: usize, health: &mut Health) {
+    /// Returns the unplanned drops that this frame shows.
+    pub fn note(&mut self, header: &Header, packets: usize, health: &mut Health) -> u64 {
         let missing = self.gaps.note(header.sequence, packets);
         let overrun = u64::from(header.overrun.saturating_sub(self.overrun));
         health.packets += packets as u64;
@@ -101,5 +102,6 @@ impl Losses {
         health.stalled_drops += u64::from(header.stalled.saturating_sub(self.stalled));
         self.overrun = self.overrun.max(header.overrun);
         self.stalled = self.stalled.max(header.stalled);
+        missing + overrun
     }
 }

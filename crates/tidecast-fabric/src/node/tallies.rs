@@ -10,7 +10,6 @@ use crate::address::Flow;
 use crate::model::{Moment, Nanos, SECOND};
 use crate::summary::{FlowTallies, SLICE, TALLY_ALLOWANCE, Tally, TallyReport};
 
-const TALLIES_PER_FRAME: usize = 1500;
 /// A host is sent reports for this long after its last tally.
 const LINGER: Nanos = SECOND;
 
@@ -68,11 +67,8 @@ impl Tallies {
                 let (host, mut tallies) = (wants[0].0, counter.tallies.clone());
                 tallies.retain(|&(link, _)| wants.binary_search(&(host, link)).is_ok());
                 // A flow is told of even if the links lost it all, since its edge did send it.
-                let none = tallies.is_empty().then_some(&[][..]);
-                for tallies in tallies.chunks(TALLIES_PER_FRAME).chain(none).map(<[_]>::to_vec) {
-                    let news = FlowTallies { flow, witness: witness.clone(), stamp, tallies };
-                    by_host.entry(host).or_default().flows.push(news);
-                }
+                let news = FlowTallies { flow, witness: witness.clone(), stamp, tallies };
+                by_host.entry(host).or_default().flows.push(news);
                 self.listeners.insert(host, read_until);
             }
             counter.tallies.clear();

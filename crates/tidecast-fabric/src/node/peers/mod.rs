@@ -1,36 +1,38 @@
 //! The other hosts' nodes: their clocks, and batches of packets for them.
 //!
 //! An edge's host sends its multicast to each other host itself, so a slow host holds up no other.
+//! All that it has for one host goes in one frame, since small packets are dear between virtual machines.
 
-mod split;
 #[cfg(test)]
 mod tests;
+mod wires;
 
-use std::net::UdpSocket;
+use std::collections::BTreeSet;
+use std::mem;
 use std::sync::Arc;
 
-use crate::frame::{Header, Kind, Malformed, Party};
+use bytes::{Buf, Bytes};
 use rustc_hash::FxHashMap;
 
-use self::split::messages;
+pub(super) use self::wires::Wires;
 use super::message::{Downstream, Message, Upstream};
 use super::subscribers::Form;
 use crate::address::Flow;
+use crate::frame::Malformed;
 use crate::model::link_tree::{Demand, SHARE_INTERVAL};
 use crate::model::timers::Every;
 use crate::model::{MILLISECOND, Nanos, SECOND};
-use crate::summary::{FlowTallies, SLICE, TallyReport};
+use crate::summary::{SLICE, TallyReport};
 use crate::{Fabric, Health};
 
 /// A flow's packets are gathered this long before they are relayed.
 const RELAY_HOLD: Nanos = 10 * MILLISECOND;
 /// Relayed multicast is given this much more delay, so that it still reaches the lines in time order with unicast.
 const RELAY_ALLOWANCE: Nanos = 2 * RELAY_HOLD;
-/// Unicast between two hosts is gathered this long for each host of consoles. That keeps an edge's host to 4,000 frames
+/// Unicast between two hosts is gathered this long for each other host. That keeps an edge's host to 4,000 frames
 /// a second each way, however many packets they hold, until the longest hold is reached.
 const HOLD_PER_HOST: Nanos = MILLISECOND / 4;
 const LONGEST_HOLD: Nanos = 20 * MILLISECOND;
-const FLOWS_PER_MESSAGE: usize = 4000;
 /// A clock offset is let grow by one part in this many, which outruns any drift between two crystals.
 const DRIFT: u64 = 2000;
 /// No time in a message is believed to be further than this from now.
@@ -39,13 +41,13 @@ const FURTHEST: Nanos = 600 * SECOND;
 pub(super) struct Peers {
     fabric: Arc<Fabric>,
     host: usize,
-    socket: UdpSocket,
     peers: Vec<Peer>,
     /// Multicast waiting to be relayed, and the hosts that want it.
     relaying: FxHashMap<Flow, (Vec<usize>, Vec<Downstream>)>,
     relay_timer: Every,
-    /// Hosts for which unicast is waiting.
-    waiting: Vec<usize>,
+    /// Hosts for which something is waiting, and those whose frames go at the next flush.
+    waiting: BTreeSet<usize>,
+    pressing: BTreeSet<usize>,
     /// Unicast is given this much more delay, so that gathering it shows as no jitter.
     unicast_hold: Nanos,
     unicast_timer: Every,
@@ -60,6 +62,9 @@ struct Peer {
     slice_offset: i64,
     down: Vec<Downstream>,
     up: Vec<Upstream>,
+    /// The encoded messages of its next frame, and the packets in them.
+    messages: Vec<Bytes>,
+    packets_waiting: u64,
     packets_sent: u64,
     packets_expected: u64,
     packets_received: u64,
@@ -69,19 +74,18 @@ struct Peer {
 }
 
 impl Peers {
-    pub fn new(fabric: Arc<Fabric>, host: usize, socket: UdpSocket) -> Self {
-        let peers = fabric.placement.hosts.iter().map(|_| Peer::default()).collect();
-        let (relaying, waiting) = Default::default();
-        let unicast_hold =
-            (fabric.placement.console_hosts.len() as u64 * HOLD_PER_HOST).min(LONGEST_HOLD);
+    pub fn new(fabric: Arc<Fabric>, host: usize) -> Self {
+        let peers = Vec::from_iter(fabric.placement.hosts.iter().map(|_| Peer::default()));
+        let (relaying, waiting, pressing) = Default::default();
+        let unicast_hold = ((peers.len() as u64 - 1) * HOLD_PER_HOST).min(LONGEST_HOLD);
         Self {
             fabric,
             host,
-            socket,
             peers,
             relaying,
             relay_timer: Every::new(RELAY_HOLD),
             waiting,
+            pressing,
             unicast_hold,
             unicast_timer: Every::new(unicast_hold),
         }
@@ -92,45 +96,24 @@ impl Peers {
         (self.peers.len() as u64 * MILLISECOND / 4).max(100 * MILLISECOND)
     }
 
-    /// Reads a frame from host `from`, and returns it with its times in this host's clock.
+    /// Reads a frame from host `from`, and returns its messages with their times in this host's clock.
     pub fn receive(
         &mut self,
         from: usize,
-        sent: Nanos,
-        body: &[u8],
+        mut frame: &[u8],
         now: Nanos,
-    ) -> Result<Message, Malformed> {
-        let mut message = Message::decode(body, &self.fabric, self.host)?;
+    ) -> Result<Vec<Message>, Malformed> {
+        let mut field = || frame.try_get_u64_le().ok().filter(|&it| it < 1 << 60);
+        let (sent, packets_before) = field().zip(field()).ok_or(Malformed::Length)?;
+        let mut messages = Message::decode_all(frame, &self.fabric, self.host)?;
         let peer = self.peers.get_mut(from).ok_or(Malformed::Invalid("host"))?;
+        peer.note_clock(sent, now);
+        let packets = messages.iter().map(Message::packets).sum::<u64>();
         peer.frames_received += 1;
-        let sample = now as i64 - sent as i64;
-        let drifted = peer
-            .heard
-            .replace(now)
-            .map(|heard| peer.offset + (now.saturating_sub(heard) / DRIFT) as i64);
-        peer.offset = drifted.map_or(sample, |drifted| drifted.min(sample));
-        message.rebase(|time| {
-            time.saturating_add_signed(peer.offset)
-                .clamp(now.saturating_sub(FURTHEST), now + FURTHEST)
-        });
-        match &mut message {
-            Message::Down { sequence, packets } => peer.count_received(*sequence, packets.len()),
-            Message::Tallies { sequence, report: TallyReport { flows, open_slice } } => {
-                peer.count_received(*sequence, flows.len());
-                if peer.offset.abs_diff(peer.slice_offset * SLICE as i64) > SLICE {
-                    peer.slice_offset = (peer.offset + SLICE as i64 / 2).div_euclid(SLICE as i64);
-                }
-                let tallies = flows.iter_mut().flat_map(|flow| &mut flow.tallies);
-                for slice in tallies.map(|(_, tally)| &mut tally.slice).chain(open_slice) {
-                    *slice = slice.saturating_add_signed(peer.slice_offset);
-                }
-            }
-            Message::Up { sequence, packets } => peer.count_received(*sequence, packets.len()),
-            Message::Alive { reach } => peer.reach = std::mem::take(reach),
-            Message::Demand(demand) => peer.demand = std::mem::take(demand),
-            Message::Interest { .. } => {}
-        }
-        Ok(message)
+        peer.packets_received += packets;
+        peer.packets_expected = packets_before + packets;
+        messages.iter_mut().for_each(|message| peer.take_in(message, now));
+        Ok(messages)
     }
 
     /// Queues a multicast packet for those of `hosts` that are not this one.
@@ -161,47 +144,45 @@ impl Peers {
         unicast.into_iter().chain(multicast).min()
     }
 
-    pub fn flush(&mut self, now: Nanos) {
+    /// Gives `send` the parts of each frame that is due, with its host.
+    pub fn flush(&mut self, now: Nanos, mut send: impl FnMut(usize, Vec<Bytes>)) {
         if self.relay_timer.take(now).is_some() {
-            for (hosts, packets) in std::mem::take(&mut self.relaying).into_values() {
-                self.send_down(&hosts, packets);
+            for (hosts, packets) in mem::take(&mut self.relaying).into_values() {
+                self.pressing.extend(&hosts);
+                self.tell(hosts, &Message::Down(packets));
             }
         }
         if self.unicast_timer.take(now).is_some() {
-            for host in std::mem::take(&mut self.waiting) {
-                let down = std::mem::take(&mut self.peers[host].down);
-                self.send_down(&[host], down);
-                for packets in messages(std::mem::take(&mut self.peers[host].up), Upstream::size) {
-                    let sequence = self.peers[host].count_sent(packets.len());
-                    self.send(host, &Message::Up { sequence, packets });
-                }
-            }
+            self.pressing.append(&mut self.waiting);
+        }
+        for host in mem::take(&mut self.pressing) {
+            self.waiting.remove(&host);
+            send(host, self.peers[host].take_frame(now));
         }
     }
 
-    pub fn send_tallies(&mut self, host: usize, TallyReport { flows, open_slice }: TallyReport) {
-        let mut parts = messages(flows, FlowTallies::size);
-        let last = TallyReport { flows: parts.pop().unwrap_or_default(), open_slice };
-        // Only the last part lets lines go on.
-        let parts = parts.into_iter().map(|flows| TallyReport { flows, open_slice: Some(0) });
-        for report in parts.chain([last]) {
-            let sequence = self.peers[host].count_sent(report.flows.len());
-            self.send(host, &Message::Tallies { sequence, report });
-        }
+    /// Lines wait for these, so they go at the next flush.
+    pub fn send_tallies(&mut self, host: usize, report: TallyReport) {
+        self.tell([host], &Message::Tallies(report));
+        self.pressing.insert(host);
     }
 
-    pub fn send_interest(&self, host: usize, form: Form, wanted: bool, flows: &[(Flow, u32)]) {
-        for flows in flows.chunks(FLOWS_PER_MESSAGE) {
-            self.send(host, &Message::Interest { form, wanted, flows: flows.to_vec() });
-        }
+    pub fn send_interest(
+        &mut self,
+        host: usize,
+        form: Form,
+        wanted: bool,
+        flows: Vec<(Flow, u32)>,
+    ) {
+        self.tell([host], &Message::Interest { form, wanted, flows });
     }
 
-    /// Sends a message to those of `hosts` that are not this one.
-    pub fn tell(&self, hosts: impl IntoIterator<Item = usize>, message: &Message) {
-        hosts
-            .into_iter()
-            .filter(|&host| host != self.host)
-            .for_each(|host| self.send(host, message));
+    /// Queues a message for those of `hosts` that are not this one.
+    pub fn tell(&mut self, hosts: impl IntoIterator<Item = usize>, message: &Message) {
+        let (encoded, me) = (message.encode(), self.host);
+        for host in hosts.into_iter().filter(|&host| host != me) {
+            self.waiting_for(host).add(encoded.clone(), message.packets());
+        }
     }
 
     /// The demand on other hosts' shards. One that has gone silent is taken to have none.
@@ -236,27 +217,8 @@ impl Peers {
     }
 
     fn waiting_for(&mut self, host: usize) -> &mut Peer {
-        if self.peers[host].down.is_empty() && self.peers[host].up.is_empty() {
-            self.waiting.push(host);
-        }
+        self.waiting.insert(host);
         &mut self.peers[host]
-    }
-
-    fn send_down(&mut self, hosts: &[usize], packets: Vec<Downstream>) {
-        for packets in messages(packets, Downstream::size) {
-            for (&host, packets) in hosts.iter().zip(std::iter::repeat_n(packets, hosts.len())) {
-                let sequence = self.peers[host].count_sent(packets.len());
-                self.send(host, &Message::Down { sequence, packets });
-            }
-        }
-    }
-
-    fn send(&self, host: usize, message: &Message) {
-        let header = Header::new(self.fabric.id, Kind::Peer, Party::Node(self.host as u32), 0);
-        let frame =
-            postcard::to_extend(message, header.encode().to_vec()).expect("messages always encode");
-        // Lost packets show as a gap at the far end, and everything else is repeated.
-        let _ = self.socket.send_to(&frame, self.fabric.placement.hosts[host]);
     }
 }
 
@@ -265,14 +227,49 @@ impl Peer {
         self.heard.is_some_and(|heard| now <= heard + span)
     }
 
-    fn count_sent(&mut self, packets: usize) -> u64 {
-        self.packets_sent += packets as u64;
-        self.packets_sent - packets as u64
+    fn add(&mut self, message: Bytes, packets: u64) {
+        self.messages.push(message);
+        self.packets_waiting += packets;
     }
 
-    /// Packets from one origin take different paths and overtake each other, so only the totals are compared.
-    fn count_received(&mut self, sequence: u64, packets: usize) {
-        self.packets_expected = self.packets_expected.max(sequence.saturating_add(packets as u64));
-        self.packets_received += packets as u64;
+    /// A frame is its time, the count of the packets before it, and its messages.
+    fn take_frame(&mut self, now: Nanos) -> Vec<Bytes> {
+        let unicast =
+            [Message::Down(mem::take(&mut self.down)), Message::Up(mem::take(&mut self.up))];
+        for message in unicast.iter().filter(|message| message.packets() > 0) {
+            self.add(message.encode(), message.packets());
+        }
+        let header = [now, self.packets_sent].map(u64::to_le_bytes).concat();
+        self.packets_sent += mem::take(&mut self.packets_waiting);
+        [header.into()].into_iter().chain(self.messages.drain(..)).collect()
+    }
+
+    fn note_clock(&mut self, sent: Nanos, now: Nanos) {
+        let sample = now as i64 - sent as i64;
+        let drift = |heard| (now.saturating_sub(heard) / DRIFT) as i64;
+        let drifted = self.heard.replace(now).map(|heard| self.offset + drift(heard));
+        self.offset = drifted.map_or(sample, |drifted| drifted.min(sample));
+        if self.offset.abs_diff(self.slice_offset * SLICE as i64) > SLICE {
+            self.slice_offset = (self.offset + SLICE as i64 / 2).div_euclid(SLICE as i64);
+        }
+    }
+
+    /// Puts a message's times in this host's clock, and keeps what it says of its own host.
+    fn take_in(&mut self, message: &mut Message, now: Nanos) {
+        message.rebase(|time| {
+            time.saturating_add_signed(self.offset)
+                .clamp(now.saturating_sub(FURTHEST), now + FURTHEST)
+        });
+        match message {
+            Message::Tallies(TallyReport { flows, open_slice }) => {
+                let tallies = flows.iter_mut().flat_map(|flow| &mut flow.tallies);
+                for slice in tallies.map(|(_, tally)| &mut tally.slice).chain(open_slice) {
+                    *slice = slice.saturating_add_signed(self.slice_offset);
+                }
+            }
+            Message::Alive { reach } => self.reach = mem::take(reach),
+            Message::Demand(demand) => self.demand = mem::take(demand),
+            Message::Down(_) | Message::Up(_) | Message::Interest { .. } => {}
+        }
     }
 }

@@ -18,6 +18,7 @@ const FRAMES_PER_SOCKET: usize = 128;
 /// Keeps a batch small enough to be pooled. Larger ones cost page faults, so a switch that had
 /// fallen behind would slow down and never catch up.
 const BYTES_PER_SOCKET: usize = 400_000;
+const BYTES_FROM_HOSTS: usize = 2_000_000;
 
 impl Switch {
     /// Reads a bounded number of frames, and returns whether more may be waiting.
@@ -47,18 +48,28 @@ impl Switch {
         true
     }
 
+    /// Reads a bounded amount from other hosts, and returns whether more may be waiting.
+    pub fn read_wires(&mut self) -> bool {
+        let mut bytes = 0;
+        while bytes < BYTES_FROM_HOSTS {
+            let Some((host, frame)) = self.wires.receive() else { return false };
+            let now = nanos_now();
+            bytes += frame.len();
+            match self.peers.receive(host, &frame, now) {
+                Ok(messages) => {
+                    messages.into_iter().for_each(|it| self.take_message(host, it, now))
+                }
+                Err(_) => self.health.malformed += 1,
+            }
+        }
+        true
+    }
+
     /// Takes the frame that the batch's bytes hold from `start` on.
     fn take_frame(&mut self, start: usize, from: SocketAddr) -> Result<(), Malformed> {
         let (frame, now) = (&self.batch.bytes[start..], nanos_now());
         let header = Header::decode(frame, self.fabric.id)?;
         match header.party {
-            Party::Node(host) if header.kind == Kind::Peer => {
-                let message =
-                    self.peers.receive(host as usize, header.sent, &frame[Header::LEN..], now)?;
-                self.batch.bytes.truncate(start);
-                self.take_message(host as usize, message, now);
-                Ok(())
-            }
             // Edges and consoles share this host, and so its clock.
             _ if !from.ip().is_loopback() || header.sent > now => Err(Malformed::Foreign),
             Party::Console(line) => self.take_from_console(start, line, from, &header, now),
@@ -149,7 +160,7 @@ impl Switch {
 
     fn take_message(&mut self, from: usize, message: Message, now: Nanos) {
         match message {
-            Message::Down { packets, .. } => {
+            Message::Down(packets) => {
                 for Downstream { from, to, stamp, arrivals, payload } in packets {
                     if let Some(stamp) = stamp.filter(|_| to.ip().is_multicast()) {
                         self.consoles.group_stats.packet(Flow::of(from, to), stamp);
@@ -167,10 +178,10 @@ impl Switch {
                     }
                 }
             }
-            Message::Tallies { report, .. } => {
+            Message::Tallies(report) => {
                 self.summarised.take_tallies(from, report, &mut self.consoles.group_stats)
             }
-            Message::Up { packets, .. } => {
+            Message::Up(packets) => {
                 packets.into_iter().for_each(|packet| self.upstream.add(packet.moment.at, packet));
             }
             Message::Interest { form, wanted: true, flows } => {

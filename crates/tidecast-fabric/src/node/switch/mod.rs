@@ -17,7 +17,7 @@ use super::batch::{Arrival, Batch, Origin, Packet, Pool};
 use super::consoles::Consoles;
 use super::edges::Edges;
 use super::message::{Downstream, Message, Upstream};
-use super::peers::Peers;
+use super::peers::{Peers, Wires};
 use super::subscribers::{Form, Subscriptions};
 use super::summarised::Summarised;
 use super::tallies::Tallies;
@@ -48,6 +48,7 @@ pub(super) struct Switch {
     /// Channel packets from this time on may be waiting on a socket that this round has not emptied.
     unread_from: Option<Nanos>,
     pub peers: Peers,
+    wires: Wires,
     subscriptions: Subscriptions,
     /// The way down to each link's lines.
     unicast_routes: Vec<Route>,
@@ -80,9 +81,10 @@ impl Switch {
         (host, calendar): (usize, Calendar),
         edges: Edges,
         consoles: Consoles,
-        peers: Peers,
+        wires: Wires,
         outputs: Outputs,
     ) -> Self {
+        let peers = Peers::new(Arc::clone(&fabric), host);
         let link_tree =
             LinkTree::new(&fabric.topology, host, fabric.placement.edge_hosts.len(), calendar);
         let periodic = Periodic {
@@ -109,6 +111,7 @@ impl Switch {
             tallies: Tallies::default(),
             unread_from: None,
             peers,
+            wires,
             subscriptions: Subscriptions::default(),
             upstream: Timers::default(),
             batch: Batch::default(),
@@ -140,8 +143,8 @@ impl Switch {
         self.route_up(now);
         self.hand_on();
         self.edges.flush();
-        self.peers.flush(now);
         let periodic = self.run_periodic(now);
+        self.peers.flush(nanos_now(), |host, frame| self.wires.send(host, frame));
         [
             self.upstream.next_due(),
             self.consoles.next_due(),
@@ -160,7 +163,7 @@ impl Switch {
         for (form, (flow, link, wanted)) in in_forms(packets, tallies) {
             match self.fabric.find_edge(edge_of(flow.source)) {
                 Some(host) if host != self.host => {
-                    self.peers.send_interest(host, form, wanted, &[(flow, link)])
+                    self.peers.send_interest(host, form, wanted, vec![(flow, link)])
                 }
                 Some(host) if wanted => {
                     self.subscriptions.add(flow, (form, host, link), Nanos::MAX)
@@ -304,7 +307,8 @@ impl Switch {
     /// Returns when something is next due.
     fn run_periodic(&mut self, now: Nanos) -> Nanos {
         self.consoles.group_stats.sample(self.calendar.second(now));
-        let placement = &self.fabric.placement;
+        let fabric = Arc::clone(&self.fabric);
+        let placement = &fabric.placement;
         if self.periodic.interest.take(now).is_some() {
             self.subscriptions.drop_lapsed(now);
             if placement.hosts.len() > 1 {
@@ -328,7 +332,7 @@ impl Switch {
         if sharded { due.min(shares.next_due()) } else { due }
     }
 
-    fn repeat_interest(&self) {
+    fn repeat_interest(&mut self) {
         let mut by_host = BTreeMap::<_, Vec<_>>::new();
         for (form, (flow, link)) in in_forms(self.consoles.interests(), self.summarised.interests())
         {
@@ -338,9 +342,9 @@ impl Switch {
                 by_host.entry((host, form)).or_default().push((flow, link));
             }
         }
-        by_host
-            .iter()
-            .for_each(|(&(host, form), flows)| self.peers.send_interest(host, form, true, flows));
+        for ((host, form), flows) in by_host {
+            self.peers.send_interest(host, form, true, flows);
+        }
     }
 
     /// For each edge, how many consoles here are joined to a group that it is sending to.
