@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 const FIRST_EDGE: u32 = Ipv4Addr::new(198, 18, 0, 1).to_bits();
 const EDGE_PORT: u16 = 4433;
-pub(crate) const MAX_EDGES: usize = 2048;
+pub(crate) const MAX_EDGES: usize = 1 << 14;
 
 /// Rounded up link by link and given two addresses each, this many fill 10.0.0.0/7.
 pub(crate) const MAX_LINES: usize = 1 << 23;

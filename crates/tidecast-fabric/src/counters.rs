@@ -16,7 +16,7 @@ const SECONDS_KEPT: usize = 86_400;
 /// One node's counters, or the sum of several.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Counters {
-    /// One for each link of the topology. A host without edges counts nothing on them.
+    /// One for each link that is not summarised. A host without edges counts nothing on them.
     pub links: Vec<LinkCounters>,
     /// The unicast bytes that left each edge, and then each relay.
     pub unicast_sent: Vec<Series>,

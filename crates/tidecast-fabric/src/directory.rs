@@ -28,19 +28,21 @@ pub(crate) struct Directory {
 impl Directory {
     /// `hosts` are those for plain lines and those for summarised ones, each with its weight.
     pub fn new(topology: &Topology, hosts: [Vec<(u16, NonZeroU16)>; 2]) -> Self {
-        let class = |line| usize::from(topology.is_summarised(line));
-        let mut hosts = [0, 1].map(|of| {
+        // Lines under summarised links are dealt a link at a time, below.
+        let class = |line| match topology.summarised_link_of(line) {
+            None => usize::from(topology.is_summarised(line)),
+            Some(_) => 2,
+        };
+        let [plain, summarised, by_link] = [0, 1, 2].map(|of| {
             let lines = (0..topology.lines.len() as u32).filter(|&line| class(line) == of);
-            host_of_each(lines.count(), &hosts[of]).into_iter()
+            host_of_each(lines.count(), &hosts[of.min(1)])
         });
+        let mut hosts = [plain, summarised, Vec::new()].map(Vec::into_iter);
         let mut under = vec![Vec::new(); topology.links.len()];
         (0u32..)
             .zip(&topology.lines)
             .for_each(|(index, line)| under[line.link as usize].push(index));
-        // Multiplying by the golden ratio scatters neighbours, which tend to be of one crowd.
-        under
-            .iter_mut()
-            .for_each(|lines| lines.sort_unstable_by_key(|line| line.wrapping_mul(0x9e37_79b9)));
+        under.iter_mut().for_each(|lines| lines.sort_unstable_by_key(|&line| scatter(line)));
 
         let mut largest_first =
             Vec::from_iter((0..under.len()).filter(|&link| !under[link].is_empty()));
@@ -56,6 +58,13 @@ impl Directory {
             }
             lines.resize(first + under[link].len().next_power_of_two(), NO_LINE);
             blocks[link] = first as u32..lines.len() as u32;
+        }
+        let mut by_parent = Vec::from_iter(topology.packet_links()..under.len());
+        by_parent.sort_unstable_by_key(|&link| (topology.links[link].parent, scatter(link as u32)));
+        let mut dealt = 0;
+        for lines in by_parent.into_iter().map(|link| &under[link]) {
+            lines.iter().for_each(|&line| places[line as usize].1 = by_link[dealt]);
+            dealt += lines.len();
         }
         Self { blocks, places, lines }
     }
@@ -93,6 +102,11 @@ impl Directory {
         let host_bits = (block.len() as u32 * ADDRESSES_PER_SLOT).checked_ilog2()?;
         Some((first_address(block.start).into(), (Ipv4Addr::BITS - host_bits) as u8))
     }
+}
+
+/// Multiplying by the golden ratio scatters neighbours, which tend to be of one kind.
+fn scatter(index: u32) -> u32 {
+    index.wrapping_mul(0x9e37_79b9)
 }
 
 /// Each host in turn, as many times as its weight's share of `lines`.
@@ -147,6 +161,23 @@ mod tests {
             [[9, 255, 255, 255], [10, 9, 0, 0]].map(|ip| directory.line_at(ip.into())),
             [None; 2]
         );
+    }
+
+    #[test]
+    fn a_summarised_link_has_one_host_and_a_host_has_links_of_few_parents() {
+        let mut topology = Topology::simple(1, 1_000_000);
+        topology.links.extend(vec![Link::new(Some(0), 1); 4]);
+        topology.links.extend((0..400).map(|link| Link::new(Some(1 + link % 4), 1)));
+        let line = |line: u32| Line { link: 5 + line % 400, ..topology.lines[0] };
+        topology.lines = (0..2800).map(line).collect();
+        (topology.summarised, topology.summarised_links) = (Vec::from([0..2800]), 400);
+        let hosts = (0..8).map(|host| (host, NonZeroU16::MIN)).collect();
+        let directory = Directory::new(&topology, [Vec::new(), hosts]);
+        assert!((0..2800).all(|line| directory.host(line) == directory.host(line % 400)));
+        for host in 0..8 {
+            let parents = directory.lines_on(host).map(|line| topology.packet_link_of(line));
+            assert_eq!(Vec::from_iter(parents), [1 + host as u32 / 2; 350]);
+        }
     }
 
     #[test]

@@ -12,8 +12,6 @@ use crate::directory::Directory;
 use crate::{Error, Topology, require};
 
 const MAX_HOSTS: usize = 4096;
-/// One packet's times on every link must fit in a frame, when there are several hosts.
-const MAX_LINKS_ACROSS_HOSTS: usize = 2048;
 
 /// Everything that a node needs to know.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -139,8 +137,6 @@ impl Fabric {
             &self.placement;
         require(weights.len() == hosts.len(), || "every host needs a weight".into())?;
         require(hosts.len() <= MAX_HOSTS, || format!("there can be at most {MAX_HOSTS} hosts"))?;
-        let fits = hosts.len() == 1 || self.topology.links.len() <= MAX_LINKS_ACROSS_HOSTS;
-        require(fits, || format!("several hosts can have at most {MAX_LINKS_ACROSS_HOSTS} links"))?;
         require(host < hosts.len(), || format!("there is no host {host}"))?;
         require(hosts.iter().all(SocketAddr::is_ipv4), || "hosts must have IPv4 addresses".into())?;
         let reachable = hosts.len() == 1 || hosts.iter().all(|host| host.port() != 0);

@@ -40,7 +40,7 @@ pub use node::message::recode_peer_message;
 pub use node::{Node, Options};
 pub use sharing::{Activity, Neighbours, Queuing, Rival, Wifi};
 pub use socket::{AttachedSocket, FabricSockets};
-pub use summary::{Arrived, PacketCount, SummaryLines};
+pub use summary::{Arrived, LinkTotals, PacketCount, SummaryLines};
 pub use tap::{ChannelPacket, Tap};
 pub use topology::{Line, LineKind, Link, Topology};
 

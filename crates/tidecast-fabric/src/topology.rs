@@ -10,7 +10,9 @@ use crate::address::{MAX_EDGES, MAX_LINES};
 use crate::sharing::{Neighbours, Queuing, Rival, Wifi};
 use crate::{Error, require};
 
-const MAX_LINKS: usize = 1 << 14;
+/// An edge's host takes each packet down every one of these that leads to a member.
+const MAX_PACKET_LINKS: usize = 1 << 14;
+const MAX_SUMMARISED_LINKS: usize = 200_000;
 const MAX_SPAN: Duration = Duration::from_secs(60);
 const SIMPLE_LINES: usize = 4096;
 
@@ -45,6 +47,8 @@ pub struct Topology {
     pub housemates: BTreeMap<u32, u32>,
     /// Those that are [`SummaryLines`](crate::SummaryLines), and have no socket.
     pub summarised: Vec<Range<u32>>,
+    /// So many of the last links have only such lines below them, and are modelled as fluids beside those.
+    pub summarised_links: usize,
 }
 
 /// A shared link. Each setting applies each way.
@@ -162,6 +166,14 @@ impl Default for LineKind {
     }
 }
 
+impl LineKind {
+    /// Whether channels reach its console at its line's rate.
+    pub fn has_usable_multicast(&self) -> bool {
+        let basic_rate_bps = self.wifi.and_then(|wifi| wifi.basic_rate_bps);
+        self.multicast && self.multicast_rate_bps.or(basic_rate_bps).is_none()
+    }
+}
+
 /// One console's own line.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Line {
@@ -183,6 +195,7 @@ impl Default for Topology {
             edge_delays: Vec::new(),
             housemates: BTreeMap::new(),
             summarised: Vec::new(),
+            summarised_links: 0,
             port_bps: None,
             relays,
             more_relay_lines,
@@ -221,8 +234,11 @@ impl Topology {
         require(self.groups_per_channel.is_power_of_two(), || {
             "the groups of a channel must be a power of two".into()
         })?;
-        require((1..=MAX_LINKS).contains(&self.links.len()), || {
-            format!("there must be 1 to {MAX_LINKS} links")
+        require((1..=MAX_PACKET_LINKS).contains(&self.packet_links()), || {
+            format!("there must be 1 to {MAX_PACKET_LINKS} links that are not summarised")
+        })?;
+        require(self.summarised_links <= MAX_SUMMARISED_LINKS, || {
+            format!("there can be at most {MAX_SUMMARISED_LINKS} summarised links")
         })?;
         require(self.lines.len() <= MAX_LINES, || {
             format!("there can be at most {MAX_LINES} lines")
@@ -231,6 +247,12 @@ impl Topology {
         for (index, link) in self.links.iter().enumerate() {
             let in_tree = link.parent.map_or(index == 0, |parent| parent < index);
             require(in_tree, || format!("link {index} must have an earlier link as its parent"))?;
+            require(link.parent.is_none_or(|parent| parent < self.packet_links()), || {
+                format!("link {index} is below a summarised link")
+            })?;
+            require(index < self.packet_links() || link.can_be_summarised(), || {
+                format!("link {index} has settings that can't be summarised")
+            })?;
             require(link.rate_bps > 0, || format!("link {index} has no rate"))?;
             require(is_share(link.loss), || {
                 format!("the loss of link {index} is not from 0 to 1")
@@ -270,6 +292,10 @@ impl Topology {
             let known = (line.link as usize) < self.links.len()
                 && (line.kind as usize) < self.line_kinds.len();
             require(known, || format!("line {index} names a link or kind that does not exist"))?;
+            let index = index as u32;
+            require(self.summarised_link_of(index).is_none() || self.is_summarised(index), || {
+                format!("line {index} takes packets, and is below a summarised link")
+            })?;
             require(line.rate_bps > 0, || format!("line {index} has no rate"))?;
         }
         let link_of = |line: &u32| {
@@ -293,6 +319,22 @@ impl Topology {
     /// Whether this line is told of multicast in summaries.
     pub fn is_summarised(&self, line: u32) -> bool {
         self.summarised.iter().any(|lines| lines.contains(&line))
+    }
+
+    /// How many of the first links carry packets one by one, on the edges' hosts.
+    pub(crate) fn packet_links(&self) -> usize {
+        self.links.len().saturating_sub(self.summarised_links)
+    }
+
+    /// The link that this line hangs under, if that is summarised.
+    pub(crate) fn summarised_link_of(&self, line: u32) -> Option<u32> {
+        Some(self.lines[line as usize].link).filter(|&link| link as usize >= self.packet_links())
+    }
+
+    /// The last link on the way to this line that carries packets one by one.
+    pub(crate) fn packet_link_of(&self, line: u32) -> u32 {
+        let above = self.summarised_link_of(line).and_then(|it| self.links[it as usize].parent);
+        above.map_or(self.lines[line as usize].link, |link| link as u32)
     }
 
     pub(crate) fn edge_delay(&self, edge: usize) -> u64 {

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use tidecast_edge::admin::{self, Client, Health, PublishOptions, Status};
 use tidecast_report::scenario::Object;
 use tidecast_trust::FleetDir;
-use tidecast_wire::ids::{ConsoleId, Name};
+use tidecast_wire::ids::{ConsoleId, EdgeId, Name};
 use tidecast_wire::network_map::NetworkMap;
 
 use crate::error::{Error, cannot};
@@ -107,13 +107,18 @@ impl Operator {
         self.client.status()
     }
 
-    pub fn watch(&self) {
-        self.command(|session| {
-            for status in session.statuses(STATUS_INTERVAL) {
-                session.inputs.send(Input::Status(status.into())).ok()?;
-            }
-            None
-        });
+    /// Keeps asking each of these edges for its counts.
+    pub fn watch(&self, edges: impl Iterator<Item = u16>) {
+        for edge in edges {
+            self.command(move |session| {
+                let answers =
+                    session.turns(STATUS_INTERVAL).map(|()| session.client.stats_of(EdgeId(edge)));
+                for stats in answers.flatten() {
+                    session.inputs.send(Input::Stats(edge, stats.into())).ok()?;
+                }
+                None
+            });
+        }
     }
 
     fn command(&self, work: impl FnOnce(&AdminSession) -> Option<Input> + Send + 'static) {

@@ -200,15 +200,13 @@ pub fn run(
         own_logs: options.console_logs.then(|| folder("logs/consoles")).transpose()?,
         shared_log: Log::create(&logs.join("consoles.log"), log_bytes)?,
     };
-    let (operator, runs_edges) =
-        (Operator::new(&fleet, sender.clone())?, hosts.me < hosts.edge_hosts);
+    let operator = Operator::new(&fleet, sender.clone())?;
     let host = Host {
         scenario,
         population,
         map,
         record,
         sources,
-        runs_edges,
         operator,
         edges,
         relays,

@@ -2,6 +2,7 @@
 
 mod consoles;
 mod feed;
+mod one_edge;
 
 pub use consoles::Ban;
 

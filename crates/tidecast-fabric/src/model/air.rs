@@ -15,6 +15,12 @@ const MULTICAST: u64 = u64::MAX;
 const HELD_PACKETS: u32 = 128;
 const FADE: std::ops::Range<Nanos> = 200 * MILLISECOND..1800 * MILLISECOND;
 
+/// Draws the air's rate of unicast from `at` on, and until when that holds.
+pub(crate) fn fade(wifi: &Wifi, at: Nanos, random: &mut SmallRng) -> (f64, Nanos) {
+    let kept = 1.0 - wifi.fading * random.random::<f64>();
+    (wifi.rate_bps as f64 * kept, at + random.random_range(FADE))
+}
+
 #[derive(Debug)]
 pub(super) struct Air<P> {
     wifi: Wifi,
@@ -74,8 +80,7 @@ impl<P> Air<P> {
 
     fn unicast_rate(&mut self, at: Nanos) -> f64 {
         if at >= self.rate.1 {
-            let kept = 1.0 - self.wifi.fading * self.random.random::<f64>();
-            self.rate = (self.wifi.rate_bps as f64 * kept, at + self.random.random_range(FADE));
+            self.rate = fade(&self.wifi, at, &mut self.random);
         }
         self.rate.0
     }

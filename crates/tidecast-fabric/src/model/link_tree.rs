@@ -33,10 +33,11 @@ pub(crate) type Demand = Vec<[u64; 2]>;
 
 impl LinkTree {
     pub fn new(topology: &Topology, shard: usize, shards: usize, calendar: Calendar) -> Self {
-        let links = topology.links.iter().enumerate().map(|(link, settings)| {
+        let count = topology.packet_links();
+        let links = topology.links[..count].iter().enumerate().map(|(link, settings)| {
             SharedLink::new((topology.seed, link, settings), (shard, shards), &[])
         });
-        Self { links: links.collect(), exits: vec![None; topology.links.len()], calendar, shards }
+        Self { links: links.collect(), exits: vec![None; count], calendar, shards }
     }
 
     /// The pruned tree that reaches the lines under each of `links`.

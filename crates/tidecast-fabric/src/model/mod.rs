@@ -1,6 +1,6 @@
 //! The network model. It has no sockets and reads no clock: packets come with times, and leave with later ones.
 
-mod air;
+pub(crate) mod air;
 mod codel;
 pub(crate) mod drive;
 pub(crate) mod egress;

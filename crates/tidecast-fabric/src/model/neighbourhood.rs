@@ -14,7 +14,7 @@ use crate::topology::DEFAULT_BUFFER;
 use crate::{Activity, Neighbours, Rival};
 
 /// One way, between a home and its server.
-const DELAYS: Range<Nanos> = 5 * MILLISECOND..20 * MILLISECOND;
+pub(crate) const DELAYS: Range<Nanos> = 5 * MILLISECOND..20 * MILLISECOND;
 
 /// A console's download, as it would be from a cache that uses Cubic.
 #[derive(Clone, Copy, Debug)]

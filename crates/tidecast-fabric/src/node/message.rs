@@ -84,14 +84,16 @@ impl Message {
     }
 
     fn is_valid(&self, fabric: &Fabric, host: usize) -> bool {
-        let is_link = |link: u32| (link as usize) < fabric.topology.links.len();
+        let is_link = |link: u32| (link as usize) < fabric.topology.packet_links();
         let is_here = |edge: usize| fabric.find_edge(edge) == Some(host);
         match self {
             Self::Down(packets) => packets.iter().all(|packet| {
                 packet.payload.len() <= MAX_PAYLOAD
                     && packet.arrivals.iter().all(|&(link, _)| is_link(link))
             }),
-            Self::Tallies(report) => report.flows.iter().all(|it| it.witness.len() <= MAX_PAYLOAD),
+            Self::Tallies(report) => {
+                report.flows.iter().all(|it| it.witness.len().max(it.payload.into()) <= MAX_PAYLOAD)
+            }
             Self::Up(packets) => packets.iter().all(|packet| {
                 packet.payload.len() <= MAX_PAYLOAD
                     && is_here(packet.edge)
@@ -101,7 +103,7 @@ impl Message {
                 flows.iter().all(|&(flow, link)| is_link(link) && is_here(edge_of(flow.source)))
             }
             Self::Alive { reach, .. } => reach.len() == fabric.topology.edges,
-            Self::Demand(demand) => demand.len() == fabric.topology.links.len(),
+            Self::Demand(demand) => demand.len() == fabric.topology.packet_links(),
         }
     }
 

@@ -146,6 +146,7 @@ impl Node {
         let id = ChangeId(self.changes.fetch_add(1, Ordering::Relaxed));
         self.edit(|switch, now| match target {
             Target::Links(links) => {
+                switch.summarised.apply_to_links(&links, id, change);
                 links.into_iter().for_each(|link| switch.link_tree.apply(link, id, change))
             }
             Target::Lines(lines) => {
@@ -196,7 +197,7 @@ impl Node {
         let (topology, edge) = (&self.fabric.topology, edge_of(source));
         let fits = payload.len() <= MAX_PAYLOAD && group.ip().is_multicast();
         self.edit(|switch, _| {
-            if fits && link < topology.links.len() && edge < topology.edges {
+            if fits && link < topology.packet_links() && edge < topology.edges {
                 switch.inject(link as u16, [edge_address_v4(edge), group], payload);
             } else {
                 switch.health.unroutable += 1;

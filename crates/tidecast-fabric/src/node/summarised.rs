@@ -1,5 +1,6 @@
 //! The switch's side of this host's [summarised lines](crate::summary), which other threads drive.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
@@ -11,7 +12,7 @@ use crate::address::{Flow, edge_of};
 use crate::model::Nanos;
 use crate::model::group_stats::GroupStats;
 use crate::summary::{FlowTallies, LineEvent, Mailbox, Membership, TallyReport, ToLines, ToSwitch};
-use crate::{ChangeId, Fabric, Health, SummaryLines};
+use crate::{Change, ChangeId, Fabric, Health, SummaryLines};
 
 /// A thread that leaves this much unread gets no more packets, and they count as unplanned drops.
 const MAX_HELD_BYTES: usize = 1 << 30;
@@ -38,17 +39,23 @@ impl Summarised {
         switch: &Waker,
     ) -> (Self, Vec<SummaryLines>) {
         let here = fabric.directory().lines_on(host);
-        let mut here = Vec::from_iter(here.filter(|&line| fabric.topology.is_summarised(line)));
-        here.sort_unstable();
-        let (mut all, threads) = (Self::default(), threads.clamp(1, here.len().max(1)));
+        // The lines of a summarised link stay together.
+        let mut groups = BTreeMap::<_, Vec<_>>::new();
+        for line in here.filter(|&line| fabric.topology.is_summarised(line)) {
+            let link = fabric.topology.summarised_link_of(line);
+            groups.entry(link.ok_or(line)).or_default().push(line);
+        }
+        let (mut all, threads) = (Self::default(), threads.max(1).min(groups.len()));
         let share = |thread| {
-            let lines = Vec::from_iter(here.iter().copied().skip(thread).step_by(threads));
+            let own = groups.values().skip(thread).step_by(threads);
+            let mut lines = Vec::from_iter(own.flatten().copied());
+            lines.sort_unstable();
             all.places.extend(lines.iter().zip(0..).map(|(&line, place)| (line, (thread, place))));
             all.arrivals.push(Vec::new());
             all.mailboxes.push(Mailbox::default());
             SummaryLines::new(fabric.clone(), lines, all.mailboxes[thread].clone(), switch.clone())
         };
-        let shares = (0..threads.min(here.len())).map(share).collect();
+        let shares = (0..threads).map(share).collect();
         (all, shares)
     }
 
@@ -76,6 +83,12 @@ impl Summarised {
     pub fn tell(&self, line: usize, event: LineEvent) {
         if let Some(&(thread, place)) = line.try_into().ok().and_then(|it| self.places.get(&it)) {
             self.mailboxes[thread].lock().to_lines.push(ToLines::Event(place, event));
+        }
+    }
+
+    pub fn apply_to_links(&self, links: &[usize], id: ChangeId, change: Change) {
+        for mailbox in &self.mailboxes {
+            mailbox.lock().to_lines.push(ToLines::ChangeLinks(links.to_vec(), id, change));
         }
     }
 

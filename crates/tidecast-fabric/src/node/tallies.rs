@@ -13,8 +13,12 @@ use crate::summary::{FlowTallies, SLICE, TALLY_ALLOWANCE, Tally, TallyReport};
 /// A host is sent reports for this long after its last tally.
 const LINGER: Nanos = SECOND;
 
-#[derive(Default)]
+/// A channel's first layer has a witness in every report, and any other this often. Witnesses would
+/// otherwise be nearly all that goes to a host of summarised lines.
+const WITNESS_INTERVAL: Nanos = SECOND;
+
 pub(super) struct Tallies {
+    groups_per_channel: u32,
     flows: FxHashMap<Flow, FlowCounter>,
     /// The hosts that expect reports, each with when it last had a tally.
     listeners: BTreeMap<usize, Nanos>,
@@ -29,13 +33,23 @@ pub(super) struct FlowCounter {
     /// By link: the count of packets when one last arrived, and where its latest tally is.
     links: Vec<(u64, usize)>,
     tallies: Vec<(u32, Tally)>,
-    /// The first packet since tallies were last passed on, with its stamp.
-    witness: Option<(Bytes, Nanos)>,
+    /// The first packet since tallies were last passed on.
+    first: Option<FlowTallies>,
+    next_witness: Nanos,
     /// Hosts in order, each with a link.
     subscribers: Vec<(usize, u32)>,
 }
 
 impl Tallies {
+    pub fn new(groups_per_channel: u32) -> Self {
+        Self {
+            groups_per_channel,
+            flows: FxHashMap::default(),
+            listeners: BTreeMap::new(),
+            due: None,
+        }
+    }
+
     /// Notes a packet that is about to go down the links.
     pub fn sent(
         &mut self,
@@ -46,8 +60,15 @@ impl Tallies {
     ) -> &mut FlowCounter {
         let counter = self.flows.entry(flow).or_default();
         (counter.packets, counter.stamp) = (counter.packets + 1, stamp);
-        if counter.witness.is_none() {
-            counter.witness = Some((Bytes::copy_from_slice(payload), stamp));
+        if counter.first.is_none() {
+            let mut witness = Bytes::new();
+            let is_first_layer = flow.group.to_bits().is_multiple_of(self.groups_per_channel);
+            if is_first_layer || stamp >= counter.next_witness {
+                witness = Bytes::copy_from_slice(payload);
+                counter.next_witness = stamp + WITNESS_INTERVAL;
+            }
+            let (payload, tallies) = (payload.len() as u16, Vec::new());
+            counter.first = Some(FlowTallies { flow, payload, witness, stamp, tallies });
             counter.subscribers.clone_from(&tree.tallied);
             counter.links.resize(tree.forms.len(), (0, usize::MAX));
             self.due.get_or_insert((stamp + 1).next_multiple_of(SLICE));
@@ -61,13 +82,13 @@ impl Tallies {
         if self.due.take_if(|due| *due <= now).is_none() {
             return by_host;
         }
-        for (&flow, counter) in &mut self.flows {
-            let Some((witness, stamp)) = counter.witness.take() else { continue };
+        for counter in self.flows.values_mut() {
+            let Some(first) = counter.first.take() else { continue };
             for wants in counter.subscribers.chunk_by(|a, b| a.0 == b.0) {
                 let (host, mut tallies) = (wants[0].0, counter.tallies.clone());
                 tallies.retain(|&(link, _)| wants.binary_search(&(host, link)).is_ok());
                 // A flow is told of even if the links lost it all, since its edge did send it.
-                let news = FlowTallies { flow, witness: witness.clone(), stamp, tallies };
+                let news = FlowTallies { tallies, ..first.clone() };
                 by_host.entry(host).or_default().flows.push(news);
                 self.listeners.insert(host, read_until);
             }
@@ -123,7 +144,7 @@ mod tests {
         let (route, forms) = (links.route([0].into_iter()), vec![[false, true]]);
         let tree = Tree { route, hosts: Vec::new(), tallied: vec![(1, 0)], forms };
         let flow = Flow { group: Ipv4Addr::new(232, 0, 0, 1), source: Ipv4Addr::LOCALHOST };
-        let mut tallies = Tallies::default();
+        let mut tallies = Tallies::new(1);
         links.down(&tree.route, (0, Moment::on_time(unicast)), 100, false, |_, _| {});
         for stamp in (1000..1500).map(|millis| millis * MILLISECOND) {
             let counter = tallies.sent(flow, &tree, stamp, &[0; 1222]);

@@ -8,11 +8,13 @@ use rand::{Rng, SeedableRng};
 
 use super::arrived::{Arrived, PacketCount, time};
 use super::feeds::Feed;
+use super::link::{FluidLink, Passage};
 use super::tally::SLICE;
 use crate::change::Conditions;
+use crate::model::air::fade;
 use crate::model::line::normal_conditions;
 use crate::model::{Nanos, SECOND, ip_bytes, nanos};
-use crate::{LineCounters, Topology};
+use crate::{LineCounters, Topology, Wifi};
 
 /// On a plain wire that is busier than this, most packets of a sender's bursts come back to back.
 const TRAIN_LOAD: f64 = 0.5;
@@ -23,10 +25,12 @@ pub(super) struct FluidDownlink {
     pub flows: Vec<Carried>,
     pub counters: LineCounters,
     conditions: Conditions,
-    rate_bps: f64,
     delay: Nanos,
-    buffer: f64,
-    bucket: f64,
+    line: Bottleneck,
+    /// Its access point, and when the rate of that next changes.
+    air: Option<Box<(Wifi, Nanos)>>,
+    /// The line, or the air while that is slower.
+    bottleneck: Bottleneck,
     started: Nanos,
     clock: Nanos,
     /// What is in the queue. It is below zero while a bucket has tokens.
@@ -39,6 +43,13 @@ pub(super) struct FluidDownlink {
     open: OpenSlice,
     /// Slices that have gone into the line, until they have come out.
     pub slices: Slices,
+}
+
+#[derive(Clone, Copy)]
+struct Bottleneck {
+    rate_bps: f64,
+    buffer: f64,
+    bucket: f64,
 }
 
 /// Each with its delay and its trains' speed.
@@ -97,14 +108,19 @@ impl FluidDownlink {
         let (line, kind) = topology.line(index);
         let bucket = kind.bucket.map_or(0, nanos) as f64;
         let random = SmallRng::seed_from_u64(topology.seed.rotate_left(32) ^ u64::from(index));
+        let line = Bottleneck {
+            rate_bps: line.rate_bps as f64,
+            buffer: nanos(kind.buffer) as f64,
+            bucket,
+        };
         Self {
             flows: Vec::new(),
             counters: LineCounters { line: index, ..LineCounters::default() },
             conditions: normal_conditions(kind),
-            rate_bps: line.rate_bps as f64,
             delay: nanos(kind.delay),
-            buffer: nanos(kind.buffer) as f64,
-            bucket,
+            line,
+            air: kind.wifi.map(|wifi| (wifi, 0).into()),
+            bottleneck: line,
             started: now,
             clock: now,
             backlog: -bucket,
@@ -118,14 +134,16 @@ impl FluidDownlink {
 
     pub fn set(&mut self, conditions: Conditions) {
         (self.conditions, self.loss.is_losing, self.loss.left) = (conditions, true, 0.0);
+        self.bottleneck = self.line_as_it_is();
+        self.air.iter_mut().for_each(|air| air.1 = 0);
     }
 
     pub fn passes_multicast(&self) -> bool {
         self.conditions.passes_multicast
     }
 
-    /// Takes in the multicast that has reached the line by `until`.
-    pub fn advance(&mut self, until: Nanos, feeds: &[Feed]) {
+    /// Takes in the multicast that has reached the line by `until`, through any summarised `link`.
+    pub fn advance(&mut self, until: Nanos, feeds: &[Feed], link: Option<&FluidLink>) {
         if until <= self.clock {
             return;
         }
@@ -135,7 +153,14 @@ impl FluidDownlink {
         let active = self.flows.partition_point(|flow| !is_idle(flow));
         while self.clock < until {
             let slice_ends = (self.clock / SLICE + 1) * SLICE;
-            self.step(if active == 0 { until } else { until.min(slice_ends) }, active, feeds);
+            let link = link.filter(|_| active > 0);
+            let passage = link.map_or(Passage::FREE, |link| link.passage(self.clock / SLICE));
+            self.follow_air();
+            self.step(
+                if active == 0 { until } else { until.min(slice_ends) },
+                active,
+                (feeds, passage),
+            );
             if self.clock >= slice_ends
                 && let Some(count) = self.open.packets.take()
             {
@@ -148,7 +173,8 @@ impl FluidDownlink {
     /// Returns how long a unicast packet takes to the console from now, if it gets there. A queue
     /// that is not up to date does not drain, so the packet then adds nothing to it.
     pub fn carry(&mut self, payload: usize, is_up_to_date: bool) -> Option<Nanos> {
-        let is_full = self.backlog > self.buffer || self.loss.random.random_bool(self.overflow);
+        let is_full =
+            self.backlog > self.bottleneck.buffer || self.loss.random.random_bool(self.overflow);
         if !self.conditions.passes_unicast || is_full {
             return None;
         }
@@ -182,7 +208,7 @@ impl FluidDownlink {
             }
         }
         let wanted = self.flows.iter().filter(|flow| flow.is_wanted).map(|flow| &feeds[flow.feed]);
-        if let Some(feed) = wanted.max_by_key(|feed| feed.last_slice) {
+        if let Some(feed) = wanted.max_by_key(|feed| feed.witnessed) {
             each(Arrived::Witness(&feed.witness));
         }
     }
@@ -193,7 +219,8 @@ impl FluidDownlink {
     }
 
     /// Moves the clock to `until`, in the same slice, over which the first `active` flows come evenly.
-    fn step(&mut self, until: Nanos, active: usize, feeds: &[Feed]) {
+    fn step(&mut self, until: Nanos, active: usize, (feeds, passage): (&[Feed], Passage)) {
+        let Bottleneck { buffer, bucket, .. } = self.bottleneck;
         let (from, span) = (self.clock, (until - self.clock) as f64);
         let part = span / SLICE as f64;
         let (mut packets, mut bytes, mut link_delay) = (0.0, 0.0, Nanos::MAX);
@@ -201,22 +228,23 @@ impl FluidDownlink {
             let feed = &feeds[flow.feed];
             flow.offered = 0.0;
             let Some(tally) = feed.tally(from / SLICE) else { continue };
-            flow.offered = f64::from(tally.arrived) * part;
-            if tally.lost > 0 && flow.has_begun && flow.is_wanted {
-                flow.packets.lost += f64::from(tally.lost) * part;
-                self.open.packets.lost += f64::from(tally.lost) * part;
+            flow.offered = f64::from(tally.arrived) * part * f64::from(passage.share);
+            let lost = (f64::from(tally.arrived) + f64::from(tally.lost)) * part - flow.offered;
+            if flow.has_begun && flow.is_wanted {
+                flow.packets.lost += lost;
+                self.open.packets.lost += lost;
             }
             flow.has_begun |= until.is_multiple_of(SLICE);
             packets += flow.offered;
-            bytes += flow.offered * ip_bytes(feed.witness.len()) as f64;
-            link_delay = link_delay.min(tally.delay);
+            bytes += flow.offered * feed.packet_bytes;
+            link_delay = link_delay.min(tally.delay.saturating_add(passage.delay));
         }
 
         let passes = f64::from(self.conditions.passes_multicast);
         let (work, wait_before) = (passes * bytes * self.nanos_per_byte(), self.backlog.max(0.0));
-        let backlog = (self.backlog + work - span).max(-self.bucket);
-        let dropped = (backlog - self.buffer).clamp(0.0, work);
-        (self.clock, self.backlog) = (until, (backlog - work).max(backlog.min(self.buffer)));
+        let backlog = (self.backlog + work - span).max(-bucket);
+        let dropped = (backlog - buffer).clamp(0.0, work);
+        (self.clock, self.backlog) = (until, (backlog - work).max(backlog.min(buffer)));
         self.overflow = if dropped > 0.0 { dropped / work } else { 0.0 };
         let wait = self.backlog.max(0.0);
         self.waiting += span * (wait_before + wait) / 2.0;
@@ -237,13 +265,30 @@ impl FluidDownlink {
         if wanted * share > 0.0 {
             let delay = link_delay as f64 + self.delay as f64 + wait_before.min(wait);
             self.open.delay = Some(self.open.delay.map_or(delay, |least| least.min(delay)));
-            let is_train = wait > 0.0 || (self.bucket == 0.0 && work > TRAIN_LOAD * span);
+            let is_train = wait > 0.0 || (bucket == 0.0 && work > TRAIN_LOAD * span);
             self.open.train_speed = is_train.then(|| SECOND as f64 * packets / work);
         }
     }
 
+    fn follow_air(&mut self) {
+        let line = self.line_as_it_is();
+        let Some((wifi, changes)) = self.air.as_deref_mut().filter(|air| air.1 <= self.clock)
+        else {
+            return;
+        };
+        let rate_bps;
+        (rate_bps, *changes) = fade(wifi, self.clock, &mut self.loss.random);
+        let buffer = nanos(wifi.buffer) as f64 * wifi.rate_bps as f64 / rate_bps;
+        let air = Bottleneck { rate_bps, buffer, bucket: 0.0 };
+        self.bottleneck = if rate_bps < line.rate_bps { air } else { line };
+    }
+
+    fn line_as_it_is(&self) -> Bottleneck {
+        Bottleneck { rate_bps: self.line.rate_bps * self.conditions.rate_factor, ..self.line }
+    }
+
     fn nanos_per_byte(&self) -> f64 {
-        8.0 * SECOND as f64 / (self.rate_bps * self.conditions.rate_factor)
+        8.0 * SECOND as f64 / self.bottleneck.rate_bps
     }
 }
 

@@ -7,10 +7,10 @@ use super::mail::ToSwitch;
 use super::tally::{FlowTallies, SLICE, Tally, TallyReport};
 use crate::Health;
 use crate::address::Flow;
-use crate::model::Nanos;
+use crate::model::{Nanos, ip_bytes};
 
 /// About 5 s. A line that is not looked at for longer misses the rest, and its run is void by then.
-const SLICES_KEPT: usize = 256;
+pub(super) const SLICES_KEPT: usize = 256;
 /// A flow with this many packets in a slice has stopped once it has none for this many slices.
 const DENSE: u32 = 4;
 const STOPPED: u64 = 8;
@@ -34,7 +34,11 @@ pub(super) struct Feed {
     is_dense: bool,
     /// Whether it has had a packet since it was last found silent.
     has_flowed: bool,
+    /// What one of its packets takes on a link.
+    pub packet_bytes: f64,
     pub witness: Bytes,
+    /// When the edge handed that over.
+    pub witnessed: Nanos,
 }
 
 impl Feed {
@@ -61,7 +65,9 @@ impl Feeds {
                 last_slice,
                 is_dense,
                 has_flowed,
+                packet_bytes: 0.0,
                 witness,
+                witnessed: 0,
             });
             self.all.len() - 1
         });
@@ -115,7 +121,10 @@ impl Feeds {
             feed.is_dense |= kept.arrived >= DENSE;
             feed.has_flowed = true;
             feed.last_slice = feed.last_slice.max(tally.slice);
-            feed.witness.clone_from(&news.witness);
+            feed.packet_bytes = ip_bytes(news.payload.into()) as f64;
+            if !news.witness.is_empty() {
+                (feed.witness, feed.witnessed) = (news.witness.clone(), news.stamp);
+            }
             health.packets += 1;
             health.note_lag(now.saturating_sub(tally.slice.saturating_mul(SLICE)), 1);
         }

@@ -1,21 +1,22 @@
 //! One summarised line while its console runs: its gateway, its two directions, and the unicast on its way down.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::net::{Ipv4Addr, SocketAddrV4};
 use std::sync::Arc;
 
 use super::arrived::{Arrived, time};
 use super::downlink::{Carried, FluidDownlink, Slices};
 use super::feeds::Feeds;
+use super::link::FluidLink;
 use super::mail::{Membership, ToSwitch};
 use super::pulse::Pulse;
 use super::tally::SLICE;
 use crate::address::Flow;
 use crate::change::Changes;
 use crate::frame::Join;
-use crate::model::Nanos;
 use crate::model::gateway::Gateway;
 use crate::model::line::{Uplink, normal_conditions};
+use crate::model::{Moment, Nanos};
 use crate::node::batch::{Arrival, Batch};
 use crate::{Fabric, LineCounters};
 
@@ -23,6 +24,8 @@ use crate::{Fabric, LineCounters};
 pub(super) struct Shared {
     pub fabric: Arc<Fabric>,
     pub feeds: Feeds,
+    /// The summarised links above them, by their indices in the topology.
+    pub links: BTreeMap<u32, FluidLink>,
     pub to_switch: Vec<ToSwitch>,
     /// Room for the many slices of a calm line, which each borrows in turn.
     pub slices: Slices,
@@ -30,7 +33,8 @@ pub(super) struct Shared {
 
 pub(super) struct Home {
     line: u32,
-    pub uplink: Uplink,
+    summarised_link: Option<u32>,
+    uplink: Uplink,
     downlink: FluidDownlink,
     /// A light line has this in place of its downlink's flows.
     pub pulse: Option<Pulse>,
@@ -50,6 +54,7 @@ impl Home {
     pub fn new(fabric: &Fabric, line: u32, now: Nanos) -> Self {
         Self {
             line,
+            summarised_link: fabric.topology.summarised_link_of(line),
             uplink: Uplink::new(&fabric.topology, line),
             downlink: FluidDownlink::new(&fabric.topology, line, now),
             pulse: None,
@@ -107,6 +112,13 @@ impl Home {
         self.follow_gateway(shared);
     }
 
+    /// Sends a packet up, and returns when it reaches a link that carries packets, if it does.
+    pub fn send(&mut self, now: Nanos, payload: usize, shared: &mut Shared) -> Option<Moment> {
+        let moment = self.uplink.carry(now, payload)?;
+        let delay = self.link(&mut shared.links).map_or(Some(0), FluidLink::cross)?;
+        Some(Moment { at: moment.at + delay, ..moment })
+    }
+
     /// Sends a packet down the line, and returns when it reaches the console, if it does.
     pub fn carry(
         &mut self,
@@ -117,7 +129,9 @@ impl Home {
         // One that is still on a link joins the queue as it is now, so that the line never runs ahead of its console.
         let is_up_to_date = self.advance(arrival.moment.at.min(now), shared);
         let packet = &batch.packets[arrival.packet as usize];
-        let arrives = arrival.moment.at + self.downlink.carry(packet.len.into(), is_up_to_date)?;
+        let payload = packet.len.into();
+        let on_link = self.link(&mut shared.links).map_or(Some(0), |link| link.down(payload))?;
+        let arrives = arrival.moment.at + on_link + self.downlink.carry(payload, is_up_to_date)?;
         let place = self.arriving.partition_point(|(earlier, ..)| *earlier <= arrives);
         (packet.to == self.address(&shared.fabric)).then(|| {
             self.arriving.insert(place, (arrives, Arc::clone(batch), arrival.packet));
@@ -164,16 +178,27 @@ impl Home {
     fn advance(&mut self, now: Nanos, shared: &mut Shared) -> bool {
         let until = shared.feeds.known_until(now);
         while let Some(due) = self.gateway_timers.pop_if(|due| *due <= until) {
-            self.downlink.advance(due, &shared.feeds.all);
+            self.flow_until(due, shared);
             self.gateway.advance(shared.fabric.topology.line(self.line).1, due);
             self.follow_gateway(shared);
         }
-        self.downlink.advance(until, &shared.feeds.all);
+        self.flow_until(until, shared);
         until == now
     }
 
-    /// Tells the downlink and the switch of whatever has changed in what the gateway carries.
-    fn follow_gateway(&mut self, Shared { fabric, feeds, to_switch, .. }: &mut Shared) {
+    fn flow_until(&mut self, until: Nanos, Shared { feeds, links, .. }: &mut Shared) {
+        let mut link = self.link(links);
+        link.iter_mut().for_each(|link| link.advance(until, &feeds.all));
+        self.downlink.advance(until, &feeds.all, link.as_deref());
+    }
+
+    fn link<'a>(&self, links: &'a mut BTreeMap<u32, FluidLink>) -> Option<&'a mut FluidLink> {
+        links.get_mut(&self.summarised_link?)
+    }
+
+    /// Tells the downlink, its link and the switch of whatever has changed in what the gateway carries.
+    fn follow_gateway(&mut self, Shared { fabric, feeds, links, to_switch, .. }: &mut Shared) {
+        let mut link = self.link(links);
         let (carried, flows) = (self.gateway.flows(), &mut self.downlink.flows);
         if let Some(pulse) = &mut self.pulse {
             let wanted = carried.iter().filter(|it| it.wanted);
@@ -184,13 +209,18 @@ impl Home {
             let place = added.iter().position(|it| it.flow == feeds.all[flow.feed].flow);
             match place {
                 Some(place) => flow.is_wanted = added.swap_remove(place).wanted,
-                None => feeds.unsubscribe(flow.feed, to_switch),
+                None => {
+                    feeds.unsubscribe(flow.feed, to_switch);
+                    link.iter_mut().for_each(|link| link.remove_flow(flow.feed));
+                }
             }
             place.is_some()
         });
-        let link = fabric.topology.line(self.line).0.link;
         for new in added {
-            flows.push(Carried::new(feeds.subscribe(new.flow, link, to_switch), new.wanted));
+            let feed =
+                feeds.subscribe(new.flow, fabric.topology.packet_link_of(self.line), to_switch);
+            link.iter_mut().for_each(|link| link.add_flow(feed));
+            flows.push(Carried::new(feed, new.wanted));
         }
 
         let mask = !(fabric.topology.groups_per_channel - 1);

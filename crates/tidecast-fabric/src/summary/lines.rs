@@ -1,6 +1,6 @@
 //! One thread's share of a host's summarised lines. It stands in for their consoles' sockets.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::sync::Arc;
@@ -13,6 +13,7 @@ use tidecast_wire::time::Time;
 use super::arrived::{Arrived, time};
 use super::feeds::Feeds;
 use super::home::{Home, Shared};
+use super::link::{FluidLink, LinkTotals};
 use super::mail::{LineEvent, Mailbox, ToLines, ToSwitch};
 use super::pulse::{BACKBONE, Pulse};
 use super::tally::SLICE;
@@ -43,6 +44,10 @@ impl SummaryLines {
         mailbox: Mailbox,
         switch: Waker,
     ) -> Self {
+        let topology = &fabric.topology;
+        let links =
+            BTreeSet::from_iter(lines.iter().filter_map(|&it| topology.summarised_link_of(it)));
+        let links = links.into_iter().map(|link| (link, FluidLink::new(topology, link))).collect();
         Self {
             homes: lines.iter().map(|_| None).collect(),
             lines,
@@ -50,6 +55,7 @@ impl SummaryLines {
             shared: Shared {
                 fabric,
                 feeds: Feeds::default(),
+                links,
                 to_switch: Vec::new(),
                 slices: Default::default(),
             },
@@ -93,7 +99,7 @@ impl SummaryLines {
                 None => false,
                 Some(Some(pulse)) => pulse.has_stopped(at, feeds),
                 Some(None) => {
-                    links.binary_search(&fabric.topology.line(self.lines[place]).0.link).is_ok()
+                    links.binary_search(&fabric.topology.packet_link_of(self.lines[place])).is_ok()
                 }
             };
             if has_stopped {
@@ -130,6 +136,11 @@ impl SummaryLines {
         self.homes[place].as_ref().map(|home| home.counters()).unwrap_or_default()
     }
 
+    /// What has gone down each summarised link above these lines, by its index in the topology.
+    pub fn link_totals(&self) -> impl Iterator<Item = (u32, LinkTotals)> {
+        self.shared.links.iter().map(|(&index, link)| (index, link.totals()))
+    }
+
     /// Joins a group, or replaces the sources of one that is joined. With `None`, it leaves.
     pub fn set_sources(
         &mut self,
@@ -146,14 +157,15 @@ impl SummaryLines {
 
     /// Sends a datagram up the line.
     pub fn send(&mut self, place: usize, now: Time, to: SocketAddr, payload: &[u8]) {
-        let Shared { fabric, to_switch, .. } = &mut self.shared;
+        let fabric = &self.shared.fabric;
         let edge = ipv4(&to.ip()).map(edge_of).filter(|&edge| fabric.find_edge(edge).is_some());
         let (Some(home), Some(edge)) = (&mut self.homes[place], edge) else {
             return self.health.unroutable += 1;
         };
-        if let Some(moment) = home.uplink.carry(nanos(now.0), payload.len()) {
+        if let Some(moment) = home.send(nanos(now.0), payload.len(), &mut self.shared) {
+            let Shared { fabric, to_switch, .. } = &mut self.shared;
             let (from, payload) = (home.address(fabric), Bytes::copy_from_slice(payload));
-            let link = Some(fabric.topology.line(self.lines[place]).0.link);
+            let link = Some(fabric.topology.packet_link_of(self.lines[place]));
             to_switch.push(ToSwitch::Packet(Upstream { from, edge, link, moment, payload }));
         }
     }
@@ -200,7 +212,19 @@ impl SummaryLines {
                     LineEvent::ChangeAddress => home.moves = home.moves.wrapping_add(1),
                 }
             }
+            ToLines::ChangeLinks(indices, id, change) => {
+                for index in indices {
+                    if let Some(link) = shared.links.get_mut(&(index as u32)) {
+                        link.advance(shared.feeds.known_until(now), &shared.feeds.all);
+                        link.apply(id, change);
+                    }
+                }
+            }
             ToLines::Undo(id) => {
+                for link in shared.links.values_mut() {
+                    link.advance(shared.feeds.known_until(now), &shared.feeds.all);
+                    link.undo(id);
+                }
                 for (&place, changes) in changes {
                     if let (true, Some(home)) = (changes.remove(id), &mut homes[place]) {
                         home.set_conditions(now, changes, shared);

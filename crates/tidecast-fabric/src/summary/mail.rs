@@ -61,6 +61,8 @@ pub(crate) enum ToLines {
     Tallies(usize, Arc<TallyReport>),
     Unicast(Arc<Batch>, Vec<(usize, Arrival)>),
     Event(usize, LineEvent),
+    /// Links go by their indices in the topology.
+    ChangeLinks(Vec<usize>, ChangeId, Change),
     Undo(ChangeId),
 }
 

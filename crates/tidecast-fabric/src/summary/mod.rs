@@ -9,7 +9,9 @@ mod downlink;
 mod feeds;
 mod home;
 mod lines;
+mod link;
 mod mail;
+mod neighbours;
 mod pulse;
 mod tally;
 #[cfg(test)]
@@ -17,9 +19,10 @@ mod tests;
 
 pub use self::arrived::{Arrived, PacketCount};
 pub use self::lines::SummaryLines;
+pub use self::link::LinkTotals;
 pub(crate) use self::mail::{LineEvent, Mailbox, Membership, ToLines, ToSwitch};
 pub(crate) use self::tally::{FlowTallies, SLICE, TALLY_ALLOWANCE, Tally, TallyReport};
-use crate::LineKind;
+use crate::{LineKind, Link, Rival};
 
 impl LineKind {
     /// Whether a line of this kind can be told of multicast in summaries. Any other setting has to
@@ -27,7 +30,16 @@ impl LineKind {
     pub fn can_be_summarised(&self) -> bool {
         let Self { delay, loss, burst, multicast, bucket, buffer, .. } = *self;
         let Self { max_groups, max_entries, join_delay, leave_delay, igmp_loss, .. } = *self;
-        let line = Self { delay, loss, burst, multicast, bucket, buffer, ..Self::default() };
+        // An access point that converts multicast is only a second bottleneck.
+        let wifi = self.wifi.filter(|wifi| wifi.basic_rate_bps.is_none());
+        let line = Self { delay, loss, burst, multicast, bucket, buffer, wifi, ..Self::default() };
         *self == Self { max_groups, max_entries, join_delay, leave_delay, igmp_loss, ..line }
+    }
+}
+
+impl Link {
+    /// Whether a fluid can stand in for this link.
+    pub fn can_be_summarised(&self) -> bool {
+        !self.lower_effort && self.neighbours.iter().all(|it| it.control == Rival::Cubic)
     }
 }

@@ -24,8 +24,11 @@ pub(crate) struct TallyReport {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct FlowTallies {
     pub flow: Flow,
-    /// One of its packets, and when the edge handed that over.
+    /// The length of its packets.
+    pub payload: u16,
+    /// One of them, or nothing.
     pub witness: Bytes,
+    /// When the edge handed the first over.
     pub stamp: Nanos,
     /// Each with its link. Tallies of the same slice add up.
     pub tallies: Vec<(u32, Tally)>,

@@ -12,7 +12,6 @@ use std::time::Duration;
 
 use rustix::process::Signal;
 use tidecast_edge::StatsSnapshot;
-use tidecast_edge::admin::Status;
 use tidecast_fabric::{Fabric, FabricSockets};
 use tidecast_report::record::EdgeRecord;
 use tidecast_report::scenario::{Action, Disk};
@@ -214,21 +213,21 @@ impl Edges {
         }
     }
 
-    pub fn note_status(&mut self, status: &Status) {
-        for said in &status.edges {
-            if let (Some(edge), Some(report)) = (self.own.get_mut(&said.id.0), &said.report) {
-                let (record, before) =
-                    (&mut edge.record, std::mem::replace(&mut edge.said, report.stats.clone()));
-                record.peak_connections = record.peak_connections.max(report.stats.connections);
-                // A smaller count is a new process's.
-                let added = |count: fn(&StatsSnapshot) -> u64| {
-                    count(&edge.said).checked_sub(count(&before)).unwrap_or(count(&edge.said))
-                };
-                record.joins_refused += added(|stats| stats.joins_refused);
-                record.unicast_repair_bytes += added(|stats| stats.unicast_repair_bytes);
-                record.key_handout_ms = record.key_handout_ms.max(edge.said.key_handout_ms);
-            }
-        }
+    pub fn own(&self) -> impl Iterator<Item = u16> {
+        self.own.keys().copied()
+    }
+
+    pub fn note_stats(&mut self, edge: u16, stats: StatsSnapshot) {
+        let Some(Edge { record, said, .. }) = self.own.get_mut(&edge) else { return };
+        let before = std::mem::replace(said, stats);
+        record.peak_connections = record.peak_connections.max(said.connections);
+        // A smaller count is a new process's.
+        let added = |count: fn(&StatsSnapshot) -> u64| {
+            count(said).checked_sub(count(&before)).unwrap_or(count(said))
+        };
+        record.joins_refused += added(|stats| stats.joins_refused);
+        record.unicast_repair_bytes += added(|stats| stats.unicast_repair_bytes);
+        record.key_handout_ms = record.key_handout_ms.max(said.key_handout_ms);
     }
 
     /// Ends every edge.

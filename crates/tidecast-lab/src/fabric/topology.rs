@@ -41,6 +41,7 @@ pub(crate) fn lay_out(scenario: &Scenario, population: &Population, hosts: &Host
         edges: scenario.fleet.edges.into(),
         edge_delays: (0..scenario.fleet.edges).map(|edge| scenario.delay_of_edge(edge)).collect(),
         summarised: summarised.filter(|numbers| !numbers.is_empty()).collect(),
+        summarised_links: scenario.copies().filter(|it| scenario.links[it.link].summarised).count(),
         port_bps: scenario.fleet.port_rate.map(|rate| rate.0),
         relays: (population.consoles.len() as u32..).take(relays.len()).collect(),
         more_relay_lines: (population.consoles.len() as u32..)

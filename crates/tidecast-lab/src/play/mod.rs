@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
-use tidecast_edge::admin::Status;
+use tidecast_edge::StatsSnapshot;
 use tidecast_report::scenario::{Action, Disk};
 use tidecast_report::{Population, Record, Scenario};
 use tidecast_wire::network_map::NetworkMap;
@@ -32,7 +32,7 @@ pub(crate) enum Input {
     Launched(Launched),
     Heard(Fact),
     FleetUp,
-    Status(Box<Status>),
+    Stats(u16, Box<StatsSnapshot>),
     Leader {
         event: usize,
         edge: u16,
@@ -54,7 +54,6 @@ pub(crate) struct Host {
     pub record: Record,
     /// By object. Only host 0 publishes.
     pub sources: Vec<Source>,
-    pub runs_edges: bool,
     pub operator: Operator,
     pub edges: Edges,
     pub relays: Relays,
@@ -112,9 +111,7 @@ impl Host {
         std::thread::sleep(clock.zero - tidecast_net::now());
         self.edges.measure(None);
         self.relays.start_rest()?;
-        if self.runs_edges {
-            self.operator.watch();
-        }
+        self.operator.watch(self.edges.own());
         let events = self
             .scenario
             .events
@@ -237,7 +234,7 @@ impl Player {
     fn handle(&mut self, input: Input) -> Result<(), Error> {
         match input {
             Input::Launched(launched) => self.crowd.launched(launched)?,
-            Input::Status(status) => self.host.edges.note_status(&status),
+            Input::Stats(edge, stats) => self.host.edges.note_stats(edge, *stats),
             Input::Leader { event, edge } => {
                 self.host.exchange.tell(Fact::EdgeWas { event, edge: Some(edge) })
             }

@@ -107,11 +107,6 @@ impl Fetches {
         matches!(self.hashes, Hashes::Whole)
     }
 
-    #[cfg(feature = "summaries")]
-    pub fn assume_hashes(&mut self) {
-        self.hashes = Hashes::Whole;
-    }
-
     /// The bytes of the hash list that it has asked for, and that are still to come.
     pub fn awaited_hash_bytes(&self) -> usize {
         let Hashes::Partial(bytes, true) = &self.hashes else { return 0 };

@@ -40,9 +40,4 @@ impl Client {
         self.due = self.download.next_light_turn(now).unwrap_or(self.due);
         self.poll_timeout()
     }
-
-    /// Has a download that starts part-way do without the hash list, as it would have that by now.
-    pub fn assume_hashes(&mut self) {
-        self.download.assume_hashes();
-    }
 }

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use tidecast_wire::time::Time;
 
-use super::{DownloadState, HASHES_WITHIN};
+use super::DownloadState;
 use crate::summary::{Light, Summary};
 
 impl DownloadState {
@@ -41,12 +41,5 @@ impl DownloadState {
         let flush = self.outbox.flush_at.filter(|at| *at > now);
         let others = flush.into_iter().chain(self.reporter.deadline(now, transfer));
         Some(others.fold(transfer.next_scripted_turn()?, Time::min))
-    }
-
-    pub(crate) fn assume_hashes(&mut self) {
-        let progress = self.progress();
-        if progress.received_bytes as f64 >= HASHES_WITHIN * progress.total_bytes as f64 {
-            self.transfer.iter_mut().for_each(|transfer| transfer.fetches.assume_hashes());
-        }
     }
 }

@@ -48,6 +48,8 @@ pub struct ConsoleRecord {
     pub video: Option<Box<VideoCounters>>,
     /// The multicast bytes that its line delivered while it was stopped.
     pub unheard_bytes: u64,
+    /// Packets that its host lost between its line and its socket.
+    pub unplanned_drops: u64,
     /// Its private memory at its peak.
     pub peak_private_bytes: u64,
     /// User and kernel time.
@@ -74,6 +76,7 @@ impl ConsoleRecord {
         self.rival_share = line.rival_share;
         (self.game, self.video) = (line.game.map(Box::new), line.video.map(Box::new));
         self.unheard_bytes = line.unheard_bytes;
+        self.unplanned_drops = line.unplanned_drops;
     }
 }
 

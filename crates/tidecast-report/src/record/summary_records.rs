@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use tidecast_fabric::LinkTotals;
 
 use super::console::{ConsoleRecord, Outcome, Revocation};
 use crate::monitor::Observations;
@@ -30,6 +31,8 @@ pub struct SummaryRecords {
     pub light_cpu: Duration,
     /// The most private memory that their process had.
     pub peak_private_bytes: u64,
+    /// The summarised links above them, by their places among all the scenario's copies.
+    pub links: Vec<(u32, LinkTotals)>,
     /// From each console's number to the next.
     steps: Vec<u32>,
     lengths: Vec<u32>,

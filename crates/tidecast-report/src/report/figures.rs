@@ -75,7 +75,8 @@ tables! {
     Crowd {
         stretch: Percentiles, total: u64, complete: u64, refusals: u64, unicast_share: f64,
         longest_wait_s: f64, queue_delay_s: f64, rival_share: f64, membership_changes_per_s: f64,
-        game: Games, video: Videos, unheard_s: f64, recovery: Recoveries,
+        game: Games, video: Videos, unheard_s: f64, recovery: Recoveries, bound: Percentiles,
+        p99_over_bound: f64,
     }
     /// The consoles that were downloading through some event.
     Recoveries { consoles: u64, back_s: Percentiles, lost_s: Percentiles }
@@ -123,7 +124,7 @@ tables! {
     /// How far the run itself can be trusted.
     Fabric {
         unplanned_drops: u64, packets: u64, checked_packets: u64, unchecked_packets: u64,
-        missing_hosts: u64, late_packets: u64, worst_lag_s: f64,
+        missing_hosts: u64, late_packets: u64, worst_lag_s: f64, consoles_with_drops: u64,
     }
 }
 
@@ -135,16 +136,14 @@ impl Figures {
         for crowd in &scenario.crowds {
             let rows: Vec<_> = rows.iter().filter(|row| row.crowd == crowd.name).collect();
             crowds.insert(crowd.name.clone(), Crowd::new(&rows));
-            let (line, wifi) = (&crowd.line_kind, crowd.line_kind.wifi);
-            if line.multicast
-                && line.multicast_rate_bps.or(wifi.and_then(|it| it.basic_rate_bps)).is_none()
-            {
+            if crowd.line_kind.has_usable_multicast() {
                 with_multicast.extend(rows);
             }
         }
         let mut below = BTreeMap::<_, Vec<_>>::new();
         for row in rows {
-            scenario.path_up(row.under).for_each(|copy| below.entry(copy).or_default().push(row));
+            let path = scenario.path_up(row.under).filter(|it| !scenario.links[it.link].summarised);
+            path.for_each(|copy| below.entry(copy).or_default().push(row));
         }
         let links = scenario.links.iter().enumerate();
         let links: BTreeMap<_, _> = links
@@ -181,6 +180,8 @@ impl Figures {
                 packets: merged.fabric_packets,
                 late_packets: merged.late_packets,
                 worst_lag_s: seconds(merged.worst_lag),
+                consoles_with_drops: rows.iter().filter(|row| row.unplanned_drops > 0).count()
+                    as u64,
                 checked_packets: merged.packets.checked,
                 unchecked_packets: merged.packets.unchecked.values().sum(),
                 missing_hosts: u64::from(merged.hosts) - merged.hosts_heard.len() as u64,
@@ -271,8 +272,12 @@ impl Percentiles {
 
 impl Crowd {
     fn new(rows: &[&Row]) -> Self {
+        let stretch = Percentiles::of_stretch(rows);
+        let bound = Percentiles::new(timed(rows).filter_map(|row| row.bound));
         Self {
-            stretch: Percentiles::of_stretch(rows),
+            p99_over_bound: if bound.p99 > 0.0 { to_micros(stretch.p99 / bound.p99) } else { 0.0 },
+            stretch,
+            bound,
             total: rows.len() as u64,
             complete: count(rows, Outcome::Complete),
             refusals: sum(rows, |row| row.refusals.into()),
@@ -307,6 +312,9 @@ impl Link {
         link: usize,
         below: &BTreeMap<LinkCopy, Vec<&Row>>,
     ) -> Self {
+        if scenario.links[link].summarised {
+            return Self::summarised(scenario, merged, link);
+        }
         let copy = |copy| {
             let key = LinkCopy { link, copy };
             let traffic = merged.links.get(&key).map_or(&[][..], Vec::as_slice);
@@ -326,6 +334,24 @@ impl Link {
             peak_upstream_pps: peak(|second| second.upstream_packets),
             neighbours_keep: neighbours_keep(scenario, merged, link, below),
             copies: (0..scenario.links[link].count).map(copy).collect(),
+        }
+    }
+
+    /// Such a link counts only what goes down it, and may have too many copies to list.
+    fn summarised(scenario: &Scenario, merged: &Merged, link: usize) -> Self {
+        let first = scenario.index_of(LinkCopy { link, copy: 0 }) as u32;
+        let copies = merged.summarised_links.range(first..first + scenario.links[link].count);
+        let copies = copies.map(|(_, totals)| totals);
+        Self {
+            multicast_bytes: copies.clone().map(|it| it.multicast_bytes).sum(),
+            unicast_bytes: copies.clone().map(|it| it.unicast_bytes).sum(),
+            queue_drops: copies.clone().map(|it| it.queue_drops).sum(),
+            peak_bps: copies.map(|it| it.peak_bps).max().unwrap_or(0),
+            upstream_bytes: 0,
+            peak_multicast_bps: 0,
+            peak_upstream_pps: 0,
+            neighbours_keep: 0.0,
+            copies: BTreeMap::new(),
         }
     }
 }

@@ -1,7 +1,10 @@
 //! The rule by which a host of consoles is set aside. It looks only at time that a hypervisor stole.
 
 use std::collections::BTreeSet;
+use std::iter::Sum;
 use std::time::Duration;
+
+use crate::record::ConsoleRecord;
 
 /// A host is starved if more than this share of its cores' time was stolen, over
 /// [`STEAL_WINDOW`](crate::record::STEAL_WINDOW). Being busy excuses nothing.
@@ -12,6 +15,8 @@ const SET_ASIDE_ONE_IN: usize = 9;
 const BUSY: f64 = 0.9;
 /// Past this share of unplanned drops, a run measures its hosts and not the product.
 const MAX_UNPLANNED_DROPS: f64 = 0.001;
+/// Lines count bytes, so packets are taken to be this long.
+const FULL_PACKET: u64 = 1250;
 /// A fabric that falls further behind may break promises by itself.
 const MAX_LAG: Duration = Duration::from_secs(5);
 
@@ -24,9 +29,36 @@ pub(super) struct Host {
     pub consoles: Vec<u32>,
     pub peak_load: f64,
     pub peak_stolen: f64,
-    pub packets: u64,
-    pub unplanned_drops: u64,
+    pub all: Drops,
+    pub whole_consoles: Drops,
     pub worst_lag: Duration,
+}
+
+/// Packets, and how many an overloaded host lost.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Drops {
+    pub packets: u64,
+    pub dropped: u64,
+}
+
+impl Drops {
+    pub fn of_console(console: &ConsoleRecord) -> Self {
+        let packets = (console.multicast_bytes + console.unicast_bytes).div_ceil(FULL_PACKET);
+        Self { packets: packets + console.upstream_packets, dropped: console.unplanned_drops }
+    }
+
+    fn are_too_many(self) -> bool {
+        self.dropped as f64 > MAX_UNPLANNED_DROPS * self.packets as f64
+    }
+}
+
+impl Sum for Drops {
+    fn sum<I: Iterator<Item = Self>>(all: I) -> Self {
+        all.fold(Self::default(), |sum, it| Self {
+            packets: sum.packets + it.packets,
+            dropped: sum.dropped + it.dropped,
+        })
+    }
 }
 
 impl Host {
@@ -60,16 +92,21 @@ impl Hosts {
     /// How the fabric failed on the hosts that count.
     pub fn why_void(&self) -> Vec<String> {
         let aside = BTreeSet::from_iter(self.set_aside().map(|host| host.number));
-        let (mut void, mut drops, mut packets) = (Vec::new(), 0, 0);
-        for host in self.0.iter().filter(|host| !aside.contains(&host.number)) {
-            (drops, packets) = (drops + host.unplanned_drops, packets + host.packets);
-            if host.worst_lag > MAX_LAG {
-                let Host { number, worst_lag, .. } = host;
-                void.push(format!("the fabric on host {number} fell {worst_lag:.1?} behind"));
-            }
+        let counted = || self.0.iter().filter(|host| !aside.contains(&host.number));
+        let mut void = Vec::new();
+        for Host { number, worst_lag, .. } in counted().filter(|host| host.worst_lag > MAX_LAG) {
+            void.push(format!("the fabric on host {number} fell {worst_lag:.1?} behind"));
         }
-        if drops as f64 > MAX_UNPLANNED_DROPS * packets as f64 {
-            void.push(format!("overloaded hosts dropped {drops} of {packets} packets, over 0.1%"));
+        let all: Drops = counted().map(|host| host.all).sum();
+        // Among a large crowd's packets, any loss of a few whole consoles' would vanish.
+        let whole: Drops = counted().map(|host| host.whole_consoles).sum();
+        for (drops, what) in [(all, "packets"), (whole, "packets of whole consoles")] {
+            if drops.are_too_many() {
+                let Drops { packets, dropped } = drops;
+                void.push(format!(
+                    "overloaded hosts dropped {dropped} of {packets} {what}, over 0.1%"
+                ));
+            }
         }
         void
     }

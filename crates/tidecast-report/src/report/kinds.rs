@@ -54,10 +54,15 @@ impl Report {
         if twins.pairs > 0 {
             let [p50, max] = [twins.gap.p50, twins.gap.max].map(stretch);
             let text = format!(
-                "{} pairs differ in stretch by a median {p50}, and at most {max}",
-                twins.pairs
+                "{} pairs differ in stretch by a median {p50}, at most {max}, and {:.3} in the worst crowd's mean",
+                twins.pairs, twins.worst_crowd
             );
             lines.push(("twins", text));
+        }
+        for (name, crowd) in self.figures.crowds.iter().filter(|(_, it)| it.bound.p99 > 0.0) {
+            let [p99, bound] = [crowd.stretch.p99, crowd.bound.p99].map(stretch);
+            lines
+                .push(("crowd", format!("{name} has a p99 of {p99}, and the fluid bound {bound}")));
         }
         lines.extend(self.not_proved().into_iter().map(|text| ("unproved", text.to_owned())));
         lines

@@ -5,7 +5,9 @@ use std::net::IpAddr;
 use std::ops::AddAssign;
 use std::time::Duration;
 
-use super::hosts::{Host, Hosts};
+use tidecast_fabric::LinkTotals;
+
+use super::hosts::{Drops, Host, Hosts};
 use super::played::PlayedEvents;
 use crate::checker::Findings;
 use crate::population::Population;
@@ -56,6 +58,8 @@ pub(super) struct Merged {
     pub summary_bytes: u64,
     pub played: PlayedEvents,
     pub links: BTreeMap<LinkCopy, Vec<Traffic>>,
+    /// By place among all the scenario's copies.
+    pub summarised_links: BTreeMap<u32, LinkTotals>,
     pub members: BTreeMap<IpAddr, Vec<u32>>,
     pub longest_gap: Duration,
     pub fabric_packets: u64,
@@ -106,16 +110,18 @@ impl Merged {
         self.light_cpu = self.light_cpu.saturating_add(light_cpu);
         self.summary_bytes =
             self.summary_bytes.saturating_add(record.summary_consoles.peak_private_bytes);
+        self.summarised_links.extend(record.summary_consoles.links.iter().copied());
         let unpacked = record.summary_consoles.unpack(population);
         let mut consoles = unpacked.ok_or(MergeError::Foreign(host, "a summary console"))?;
+        let whole = record.consoles.iter().map(Drops::of_console).sum();
         consoles.extend(record.consoles);
         self.machines.0.push(Host {
+            whole_consoles: whole,
             number: host,
             consoles: consoles.iter().map(|it| it.console).collect(),
             peak_load: record.peak_load,
             peak_stolen: record.peak_stolen,
-            packets: record.fabric_packets,
-            unplanned_drops: record.unplanned_drops,
+            all: Drops { packets: record.fabric_packets, dropped: record.unplanned_drops },
             worst_lag: record.worst_lag,
         });
         let population = population.consoles.len() as u32;
@@ -194,6 +200,7 @@ fn is_in_range(record: &Record) -> bool {
             it.upstream_packets,
             it.waiting_packets,
             it.membership_changes,
+            it.unplanned_drops,
         ])
     });
     let edges = (record.edges.iter())
@@ -208,7 +215,13 @@ fn is_in_range(record: &Record) -> bool {
     let Findings { checked, unchecked, nonce_reuses, offset_conflicts, .. } = &record.packets;
     let findings = unchecked.values().chain([checked, nonce_reuses, offset_conflicts]).copied();
     let fabric = [record.fabric_packets, record.unplanned_drops, record.late_packets];
-    let counts = traffic.chain(consoles).chain(edges).chain(findings).chain(fabric);
+    let summarised = record
+        .summary_consoles
+        .links
+        .iter()
+        .flat_map(|(_, it)| [it.multicast_bytes, it.unicast_bytes, it.queue_drops]);
+    let counts =
+        traffic.chain(summarised).chain(consoles).chain(edges).chain(findings).chain(fabric);
     let mut members = record.channels.iter().flat_map(|channel| &channel.members);
     let most_members = u32::MAX / record.run.hosts.max(1);
     counts.fold(0, u64::saturating_add) <= MAX_COUNTED

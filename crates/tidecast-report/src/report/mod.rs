@@ -1,5 +1,6 @@
 //! Merges hosts' records into `consoles.jsonl`, `events.jsonl`, `report.json`, `report.html` and an exit code.
 
+mod bound;
 mod breakdown;
 mod event_row;
 mod figures;

@@ -1,5 +1,6 @@
 //! What came of a run.
 
+use super::bound::add_bounds;
 use super::figures::Figures;
 use super::merged::{MergeError, Merged};
 use super::row::{self, Row};
@@ -24,7 +25,8 @@ impl Report {
     /// Merges the records of one run. The consoles of a host with no record count as unfinished.
     pub fn merge(records: Vec<Record>) -> Result<Self, MergeError> {
         let (scenario, population, mut merged) = Merged::new(records)?;
-        let rows = row::rows(&scenario, &population, &mut merged);
+        let mut rows = row::rows(&scenario, &population, &mut merged);
+        add_bounds(&scenario, &population, &mut rows);
         let figures = Figures::new(&scenario, &merged, &rows);
         let verdict = Verdict::new(&scenario, &merged, &figures, &rows);
         Ok(Self { scenario, rows, figures, verdict, merged })

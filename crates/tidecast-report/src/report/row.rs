@@ -51,6 +51,10 @@ pub struct Row {
     pub bad_rows: u64,
     /// Its time over its line's. None if it was revoked, killed for good or light.
     pub stretch: Option<f64>,
+    /// The stretch that a fluid schedule gives it, if it has one.
+    pub bound: Option<f64>,
+    /// Packets that its host lost between its line and its socket.
+    pub unplanned_drops: u64,
     /// What its line delivered by multicast.
     pub multicast_bytes: u64,
     /// What its line delivered by unicast.
@@ -184,6 +188,8 @@ impl Row {
                 Outcome::Refused | Outcome::Unfinished => Some(INCOMPLETE_STRETCH),
                 Outcome::Revoked | Outcome::Killed => None,
             },
+            bound: None,
+            unplanned_drops: record.unplanned_drops,
             multicast_bytes: record.multicast_bytes,
             unicast_bytes: record.unicast_bytes,
             upstream_packets: record.upstream_packets,

@@ -71,6 +71,8 @@ pub(super) struct LinkTable {
     pub lower_effort: bool,
     #[serde(default)]
     pub neighbours: Vec<NeighboursTable>,
+    #[serde(default)]
+    pub summarised: bool,
 }
 
 #[derive(Deserialize)]

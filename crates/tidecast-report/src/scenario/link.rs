@@ -28,6 +28,8 @@ pub struct Link {
     pub lower_effort: bool,
     /// The other homes on each copy.
     pub neighbours: Vec<Neighbours>,
+    /// Whether it is modelled as a fluid. It then has only summary and light consoles below it.
+    pub summarised: bool,
 }
 
 /// One copy of a link.

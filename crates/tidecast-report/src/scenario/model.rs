@@ -30,7 +30,7 @@ pub struct Scenario {
     pub sites: Vec<Site>,
     /// One or more.
     pub objects: Vec<Object>,
-    /// The backbone first, and every link after its parent.
+    /// The backbone first, every link after its parent, and the summarised ones last.
     pub links: Vec<Link>,
     /// One or more.
     pub crowds: Vec<Crowd>,

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
+use tidecast_fabric::Rival;
 use tidecast_trust::units::Span;
 use tidecast_wire::ids::Name;
 use tidecast_wire::layout::MAX_OBJECT_BYTES;
@@ -20,9 +21,10 @@ use super::sharing::NeighboursTable;
 use super::{resolve_event, resolve_sites};
 
 const MAX_EDGES: u16 = 250;
-const MAX_RELAYS: usize = 1000;
+const MAX_RELAYS: usize = tidecast_wire::network_map::MAX_RELAYS;
 const MAX_CONSOLES: u64 = 8_000_000;
 const MAX_LINK_COPIES: u32 = 10_000;
+const MAX_SUMMARISED_COPIES: u32 = tidecast_wire::network_map::MAX_LINKS as u32;
 const MAX_TIME_LIMIT: Duration = Duration::from_secs(24 * 3600);
 /// Leaves room in a console's name for its number.
 const MAX_CROWD_NAME_BYTES: usize = Name::MAX_BYTES - 16;
@@ -173,6 +175,7 @@ fn add_relays(
     let head_start = millis_unless(table.head_start, 0);
     ensure(!is_repeater || table.head_start.is_none(), "a repeater takes no `head_start`")?;
     ensure(!is_repeater || table.title_prefix.is_none(), "a repeater takes no `title_prefix`")?;
+    ensure(!names.links[link].summarised, "it can't be under a summarised link")?;
     ensure(count > 0, "`count` is 1 at least")?;
     ensure(table.rate.0 > 0, "`rate` must be above 0")?;
     ensure(head_start <= MAX_TIME_LIMIT, "`head_start` is 24 hours at most")?;
@@ -202,6 +205,7 @@ fn tree(tables: &[LinkTable]) -> Result<Vec<Link>, ScenarioError> {
     )
     .map_err(at("[[link]]"))?;
     let mut waiting: Vec<_> = tables.iter().collect();
+    waiting.sort_by_key(|table| table.summarised);
     let mut links = Vec::new();
     while !waiting.is_empty() {
         let names =
@@ -212,17 +216,24 @@ fn tree(tables: &[LinkTable]) -> Result<Vec<Link>, ScenarioError> {
         let resolved = parent(table)
             .transpose()
             .map_err(|problem| format!("its `parent` does not lead to the backbone: {problem}"))
-            .and_then(|parent| link(table, parent));
+            .and_then(|parent| link(table, parent, &links));
         links.push(resolved.map_err(at(format!("link \"{}\"", table.name)))?);
     }
     Ok(links)
 }
 
-fn link(table: &LinkTable, parent: Option<Copies>) -> Result<Link, String> {
+fn link(table: &LinkTable, parent: Option<Copies>, earlier: &[Link]) -> Result<Link, String> {
     let count = table.count.unwrap_or(1);
+    let most = if table.summarised { MAX_SUMMARISED_COPIES } else { MAX_LINK_COPIES };
+    ensure((1..=most).contains(&count), format_args!("`count` is 1 to {most}"))?;
+    let is_below_summarised = parent.as_ref().is_some_and(|it| earlier[it.link].summarised);
+    ensure(!is_below_summarised, "its `parent` can't be a summarised link")?;
+    let is_plain = !table.lower_effort && parent.is_some();
+    let neighbours = table.neighbours.iter().map(NeighboursTable::resolve);
+    let neighbours = neighbours.collect::<Result<Vec<_>, _>>()?;
     ensure(
-        (1..=MAX_LINK_COPIES).contains(&count),
-        format_args!("`count` is 1 to {MAX_LINK_COPIES}"),
+        !table.summarised || (is_plain && neighbours.iter().all(|it| it.control == Rival::Cubic)),
+        "a summarised link needs a `parent`, has no `lower_effort`, and its neighbours use \"cubic\"",
     )?;
     ensure(parent.is_some() || count == 1, "the backbone has one copy, so its `count` must be 1")?;
     ensure(table.rate.0 > 0, "`rate` must be above 0")?;
@@ -235,11 +246,8 @@ fn link(table: &LinkTable, parent: Option<Copies>) -> Result<Link, String> {
         loss: share("loss", table.loss.unwrap_or(0.0))?,
         buffer: table.buffer.map_or(Scenario::DEFAULT_BUFFER, |span| span.0),
         lower_effort: table.lower_effort,
-        neighbours: table
-            .neighbours
-            .iter()
-            .map(NeighboursTable::resolve)
-            .collect::<Result<_, _>>()?,
+        neighbours,
+        summarised: table.summarised,
     })
 }
 
@@ -264,16 +272,21 @@ fn crowd(table: &CrowdTable, names: &Names<'_>, objects: &[Object]) -> Result<Cr
                 && !table.housemates
                 && !table.repeater
                 && table.disk.is_none()),
-        "summary consoles take only `delay`, `loss`, `burst`, `multicast`, `bucket`, `buffer` and the \
-         settings of joins and leaves: put other homes in a crowd without `whole` or `light`",
+        "summary consoles take only `delay`, `loss`, `burst`, `multicast`, `bucket`, `buffer`, Wi-Fi \
+         with no `basic_rate` and the settings of joins and leaves: put other homes in a crowd without `whole` or `light`",
     )?;
     ensure(table.time_left.is_none_or(|span| !span.0.is_zero()), "`time_left` must be above 0")?;
+    let under = names.copies(&table.under)?;
+    ensure(
+        whole == 0 || !names.links[under.link].summarised,
+        "under a summarised link, `whole` must be 0",
+    )?;
     Ok(Crowd {
         whole,
         light,
         time_left: table.time_left.map(|span| span.0),
         name: table.name.clone(),
-        under: names.copies(&table.under)?,
+        under,
         consoles: table.consoles,
         wants: wants(table, objects)?,
         arrive_from: millis_unless(table.arrive.from, 0),

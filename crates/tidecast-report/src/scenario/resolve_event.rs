@@ -126,6 +126,9 @@ fn take_target(
             );
         }
     };
+    if let (Action::Forge { .. }, Target::Link(copies)) = (action, &target) {
+        ensure(!names.links[copies.link].summarised, "`forge` can't hit a summarised link")?;
+    }
     let allowed = action.target_keys();
     if !allowed.contains(&key) {
         return Err(format!("`{}` takes `{}`, not `{key}`", action.name(), allowed.join("` or `")));

@@ -1,5 +1,6 @@
 //! The scenario and report contract, through the crate's public interface.
 
+mod bound;
 mod excused_time;
 mod files;
 mod hosts;

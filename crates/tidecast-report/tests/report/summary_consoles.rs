@@ -128,12 +128,57 @@ fn sites_set_the_delays_between_edges_and_an_event_can_hit_one() {
     assert_eq!(scenario.events[0].target, Target::Edge(EdgeChoice::Listed(vec![1])));
 }
 
+const NODE: &str = "[[link]]\nname = 'node'\nparent = 'metro'\ncount = 100000\nrate = '9Mbit'\nsummarised = true\n";
+
+#[test]
+fn a_few_whole_consoles_drops_void_a_run_however_many_packets_it_had() {
+    for (drops, exit_code) in [(8, 0), (9, 2)] {
+        let dropped = report("whole = 10", |record| {
+            record.consoles[3].unplanned_drops = drops;
+            let (rest, population) =
+                (record.consoles.split_off(10), Population::new(&scenario("whole = 10")));
+            record.summary_consoles = SummaryRecords::pack(rest, &population);
+        });
+        assert_eq!(
+            (dropped.exit_code(), dropped.figures.fabric.consoles_with_drops),
+            (exit_code, 1)
+        );
+        assert_eq!(dropped.rows[3].unplanned_drops, drops);
+    }
+}
+
 #[test]
 fn what_the_lab_can_not_play_is_refused() {
     let pause = format!("whole = 1\n{}", event("at='1s'; do='pause'; crowd='homes'"));
     for (more, cause) in [
         ("whole = 101", "more than `consoles`"),
         ("whole = 1\nrival = 'bbr'", "summary consoles take only"),
+        (
+            "whole = 1\nwifi = { rate = '9Mbit', basic_rate = '1Mbit' }",
+            "summary consoles take only",
+        ),
+        (
+            &format!(
+                "{NODE}{}",
+                BASE[BASE.find("[[crowd]]").unwrap()..]
+                    .replace("homes", "b")
+                    .replace("metro", "node")
+            ),
+            "`whole` must be 0",
+        ),
+        (&format!("{NODE}lower_effort = true"), "has no `lower_effort`"),
+        (
+            &format!("{NODE}[[link]]\nname = 'x'\nparent = 'node'\nrate = '1Mbit'"),
+            "can't be a summarised link",
+        ),
+        (
+            &format!("{NODE}[[relay]]\nunder = 'node.3'\nrate = '1Mbit'"),
+            "can't be under a summarised link",
+        ),
+        (
+            &format!("{NODE}{}", event("at='1s'; do='forge'; link='node'; share=0.1")),
+            "can't hit a summarised link",
+        ),
         ("time_left = '0s'", "must be above 0"),
         (&pause, "can't hit summary consoles"),
         (&SITES.replacen("edges = 1", "edges = 2", 1), "they have 3 edges, and the fleet 2"),

@@ -72,3 +72,28 @@ fn the_libraries_that_consoles_ship_have_no_entry_for_summaries() {
     let packages = ["tidecast-console", "tidecast-c", "tidecast-gateway", "tidecast-lab"];
     assert_eq!(packages.map(has_entry), [false, false, false, true]);
 }
+
+#[test]
+fn a_summarised_link_holds_its_own_consoles_back_and_no_others() {
+    let link = |name, count, rate| {
+        format!(
+            "[[link]]\nname = '{name}'\nparent = 'backbone'\ncount = {count}\nrate = '{rate}'\nsummarised = true\n"
+        )
+    };
+    let homes =
+        small_scenario(1, "12MiB", "100s").replace("under = \"backbone\"", "under = 'node'");
+    let more = link("node", 3, "40Mbit")
+        + &link("idle", 20_000, "40Mbit")
+        + &events(&["at = '2s'; do = 'cut'; link = 'node.1'; for = '8s'"]);
+    let lab = Lab::new(&format!("{homes}whole = 0\n{more}"));
+    lab.command("run scenario.toml --out out").output().unwrap();
+    let rows = summary_rows(&lab, "complete");
+    assert_eq!(rows.len(), 12);
+    for row in rows {
+        let [stretch, bound] = ["stretch", "bound"].map(|it| row[it].as_f64().unwrap());
+        assert_eq!(bound > 1.5, row["link"] == "node.1", "{row}");
+        assert!(stretch > bound - 0.01, "none beats the bound: {row}");
+    }
+    let carried = lab.figure("links.node.multicast_bytes") / f64::from(12 << 20);
+    assert!((3.0..9.0).contains(&carried), "a link carries its title once, and not for each home");
+}

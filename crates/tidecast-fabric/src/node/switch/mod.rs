@@ -93,7 +93,7 @@ impl Switch {
             shares: Every::new(SHARE_INTERVAL),
             reach: vec![0; fabric.topology.edges],
         };
-        let links = 0..fabric.topology.links.len() as u32;
+        let links = 0..fabric.topology.packet_links() as u32;
         let topology = &fabric.topology;
         let port_bps = |edge| topology.relay(edge).map(|line| line.rate_bps).or(topology.port_bps);
         Self {
@@ -101,6 +101,7 @@ impl Switch {
                 .map(|it| Egress::new(port_bps(it), calendar))
                 .collect(),
             unicast_routes: links.map(|link| link_tree.route([link].into_iter())).collect(),
+            tallies: Tallies::new(topology.groups_per_channel),
             fabric,
             host,
             calendar,
@@ -108,7 +109,6 @@ impl Switch {
             edges,
             consoles,
             summarised: Summarised::default(),
-            tallies: Tallies::default(),
             unread_from: None,
             peers,
             wires,
@@ -204,7 +204,7 @@ impl Switch {
 
     fn route_multicast(&mut self, index: u32, packet: &Packet, left: Moment) {
         let flow = Flow::of(packet.from, packet.to);
-        let links = self.fabric.topology.links.len();
+        let links = self.fabric.topology.packet_links();
         let Some(tree) = self.subscriptions.tree(flow, &self.link_tree, links) else { return };
         let first = self.batch.arrivals.len();
         let entry = if let Origin::Injected(link) = packet.origin { link.into() } else { 0 };
@@ -236,7 +236,7 @@ impl Switch {
 
     fn route_unicast(&mut self, index: u32, packet: &Packet, left: Moment) -> Option<()> {
         let line = self.fabric.directory().line_at(*packet.to.ip())? as usize;
-        let route = &self.unicast_routes[self.fabric.topology.lines.get(line)?.link as usize];
+        let route = &self.unicast_routes[self.fabric.topology.packet_link_of(line as u32) as usize];
         let first = self.batch.arrivals.len();
         let reached =
             |link, moment| self.batch.arrivals.push(Arrival { link, packet: index, moment });

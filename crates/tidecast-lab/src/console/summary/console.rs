@@ -68,7 +68,7 @@ impl SummaryConsole {
             token: setup.tokens.issue(&console.name(&setup.scenario), TOKEN_LIFE),
             name: object.name.clone(),
             multicast: setup.multicast,
-            hashes: false,
+            hashes: console.kind == ConsoleKind::Summary,
             reveal_channel_keys: true,
             seed: rand::random(),
         };
@@ -211,7 +211,6 @@ impl SummaryConsole {
                 let rows = self.held / ROW_BYTES as u64 / u64::from(coding.generations());
                 let symbols = vec![[rows as u32; MAX_COLUMNS]; coding.generations() as usize];
                 self.client.resume(Holdings { blocks: BlockSet::empty(layout.blocks()), symbols });
-                self.client.assume_hashes();
             }
             Output::Decode(generation) => {
                 let starts = self.decodes.back().map_or(now, |(ends, _)| *ends);

@@ -12,7 +12,7 @@ use std::sync::{Arc, mpsc};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
-use tidecast_fabric::Node;
+use tidecast_fabric::{LinkTotals, Node};
 use tidecast_report::record::{ConsoleRecord, EventRecord, SummaryRecords};
 use tidecast_report::{Population, Scenario};
 use tidecast_trust::FleetDir;
@@ -32,6 +32,7 @@ struct Results {
     records: Vec<ConsoleRecord>,
     cpu: Duration,
     light_cpu: Duration,
+    links: Vec<(u32, LinkTotals)>,
 }
 
 /// This host's summary consoles.
@@ -101,9 +102,11 @@ impl SummaryCrowd {
         self.ask(move |runner| runner.end = Some(end));
         let Some(setup) = self.setup else { return SummaryRecords::default() };
         let (mut records, mut cpu, mut light_cpu) = (Vec::new(), Duration::ZERO, Duration::ZERO);
+        let mut links = Vec::new();
         for (_, thread) in self.threads {
             let results = thread.join().expect("no console panics");
             records.extend(results.records);
+            links.extend(results.links);
             cpu += results.cpu;
             light_cpu += results.light_cpu;
         }
@@ -118,7 +121,7 @@ impl SummaryCrowd {
             }
         }
         let mut packed = SummaryRecords::pack(records, &setup.population);
-        (packed.cpu, packed.light_cpu) = (cpu, light_cpu);
+        (packed.cpu, packed.light_cpu, packed.links) = (cpu, light_cpu, links);
         packed.peak_private_bytes = self.peak_private_bytes;
         packed
     }

@@ -89,7 +89,8 @@ impl Runner {
             self.finish(place, self.end.unwrap_or_default());
         }
         let light_share = self.turns.light.div_duration_f64(self.turns.all.max(ROUND));
-        Results { records: self.records, cpu, light_cpu: cpu.mul_f64(light_share) }
+        let links = self.lines.link_totals().collect();
+        Results { records: self.records, links, cpu, light_cpu: cpu.mul_f64(light_share) }
     }
 
     pub fn have_all_ended(&self) -> bool {
