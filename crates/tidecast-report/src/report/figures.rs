@@ -105,7 +105,7 @@ tables! {
     /// The consoles of one kind.
     Kind {
         consoles: u64, complete: u64, stretch: Percentiles, unicast_share: f64, evictions: u64,
-        longest_silence_s: f64, longest_lockout_s: f64, cores_each: f64, private_bytes: u64,
+        longest_wait_s: f64, longest_silence_s: f64, longest_lockout_s: f64, cores_each: f64, private_bytes: u64,
     }
     /// How far summary consoles' stretch is from that of their whole twins.
     Calibration { pairs: u64, bias: f64, worst_crowd: f64, gap: Percentiles }

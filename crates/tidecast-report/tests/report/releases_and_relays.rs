@@ -39,7 +39,7 @@ fn relays_are_numbered_copy_by_copy_and_events_name_them() {
         (RELAYS.to_owned() + &event("at='1s'; do='isolate'; relay='all'"), "not `relay`"),
         (RELAYS.to_owned() + &event("at='1s'; do='kill'; relay='sender'"), "is not \"all\""),
         (event("at='1s'; do='kill'; relay='all'"), "has no relay"),
-        (RELAYS.replace("count = 2", "count = 501"), "1000 relays"),
+        (RELAYS.replace("count = 2", "count = 4097"), "8192 relays"),
     ] {
         let error = Scenario::parse(&format!("{BASE}{more}"), &[]).unwrap_err().to_string();
         assert!(error.contains(problem), "{error}");

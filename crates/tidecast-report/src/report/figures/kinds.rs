@@ -5,7 +5,7 @@ use crate::population::ConsoleKind;
 use crate::record::Outcome;
 use crate::report::merged::Merged;
 use crate::report::row::{INCOMPLETE_STRETCH, Row, to_micros};
-use crate::report::sums::{count, peak_at_once, unicast_share};
+use crate::report::sums::{count, longest, peak_at_once, timed, unicast_share};
 use crate::scenario::Scenario;
 
 impl Kinds {
@@ -34,6 +34,7 @@ impl Kind {
             complete: count(rows, Outcome::Complete),
             stretch: Percentiles::of_stretch(rows),
             unicast_share: unicast_share(rows),
+            longest_wait_s: longest(timed(rows).map(|row| row.longest_wait_s)),
             longest_silence_s: promises.longest_silence_s,
             longest_lockout_s: promises.longest_lockout_s,
             evictions: rows.iter().map(|row| u64::from(row.evictions)).sum(),
