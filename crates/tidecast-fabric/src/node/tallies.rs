@@ -13,12 +13,12 @@ use crate::summary::{FlowTallies, SLICE, TALLY_ALLOWANCE, Tally, TallyReport};
 /// A host is sent reports for this long after its last tally.
 const LINGER: Nanos = SECOND;
 
-/// A channel's first layer has a witness in every report, and any other this often. Witnesses would
-/// otherwise be nearly all that goes to a host of summarised lines.
-const WITNESS_INTERVAL: Nanos = SECOND;
+/// A flow has a witness this often, and whenever its listeners change. Witnesses are most of what
+/// goes to a host of summarised lines.
+const WITNESS_INTERVAL: Nanos = 5 * SLICE;
 
+#[derive(Default)]
 pub(super) struct Tallies {
-    groups_per_channel: u32,
     flows: FxHashMap<Flow, FlowCounter>,
     /// The hosts that expect reports, each with when it last had a tally.
     listeners: BTreeMap<usize, Nanos>,
@@ -41,15 +41,6 @@ pub(super) struct FlowCounter {
 }
 
 impl Tallies {
-    pub fn new(groups_per_channel: u32) -> Self {
-        Self {
-            groups_per_channel,
-            flows: FxHashMap::default(),
-            listeners: BTreeMap::new(),
-            due: None,
-        }
-    }
-
     /// Notes a packet that is about to go down the links.
     pub fn sent(
         &mut self,
@@ -62,8 +53,7 @@ impl Tallies {
         (counter.packets, counter.stamp) = (counter.packets + 1, stamp);
         if counter.first.is_none() {
             let mut witness = Bytes::new();
-            let is_first_layer = flow.group.to_bits().is_multiple_of(self.groups_per_channel);
-            if is_first_layer || stamp >= counter.next_witness {
+            if stamp >= counter.next_witness || counter.subscribers != tree.tallied {
                 witness = Bytes::copy_from_slice(payload);
                 counter.next_witness = stamp + WITNESS_INTERVAL;
             }
@@ -144,7 +134,7 @@ mod tests {
         let (route, forms) = (links.route([0].into_iter()), vec![[false, true]]);
         let tree = Tree { route, hosts: Vec::new(), tallied: vec![(1, 0)], forms };
         let flow = Flow { group: Ipv4Addr::new(232, 0, 0, 1), source: Ipv4Addr::LOCALHOST };
-        let mut tallies = Tallies::new(1);
+        let mut tallies = Tallies::default();
         links.down(&tree.route, (0, Moment::on_time(unicast)), 100, false, |_, _| {});
         for stamp in (1000..1500).map(|millis| millis * MILLISECOND) {
             let counter = tallies.sent(flow, &tree, stamp, &[0; 1222]);

@@ -55,22 +55,7 @@ impl Feed {
 impl Feeds {
     /// Counts one more line that needs a flow, and returns the index of its feed.
     pub fn subscribe(&mut self, flow: Flow, link: u32, mail: &mut Vec<ToSwitch>) -> usize {
-        let index = *self.index.entry((flow, link)).or_insert_with(|| {
-            let (lines, ring, last_slice, is_dense, has_flowed, witness) = Default::default();
-            self.all.push(Feed {
-                flow,
-                link,
-                lines,
-                ring,
-                last_slice,
-                is_dense,
-                has_flowed,
-                packet_bytes: 0.0,
-                witness,
-                witnessed: 0,
-            });
-            self.all.len() - 1
-        });
+        let index = self.index_of(flow, link);
         self.all[index].lines += 1;
         if self.all[index].lines == 1 {
             mail.push(ToSwitch::Interest(flow, link, true));
@@ -106,9 +91,28 @@ impl Feeds {
         open.map(|(_, slice)| slice.saturating_mul(SLICE)).fold(now, Nanos::min)
     }
 
+    fn index_of(&mut self, flow: Flow, link: u32) -> usize {
+        *self.index.entry((flow, link)).or_insert_with(|| {
+            self.all.push(Feed {
+                flow,
+                link,
+                lines: 0,
+                ring: Vec::new(),
+                last_slice: 0,
+                is_dense: false,
+                has_flowed: false,
+                packet_bytes: 0.0,
+                witness: Bytes::new(),
+                witnessed: 0,
+            });
+            self.all.len() - 1
+        })
+    }
+
     fn add(&mut self, news: &FlowTallies, now: Nanos, health: &mut Health) {
         for (link, tally) in &news.tallies {
-            let Some(&index) = self.index.get(&(news.flow, *link)) else { continue };
+            // A line that needs it later then finds a witness.
+            let index = self.index_of(news.flow, *link);
             let feed = &mut self.all[index];
             feed.ring.resize(SLICES_KEPT, Tally::default());
             let kept = &mut feed.ring[tally.slice as usize % SLICES_KEPT];

@@ -101,7 +101,7 @@ impl Switch {
                 .map(|it| Egress::new(port_bps(it), calendar))
                 .collect(),
             unicast_routes: links.map(|link| link_tree.route([link].into_iter())).collect(),
-            tallies: Tallies::new(topology.groups_per_channel),
+            tallies: Tallies::default(),
             fabric,
             host,
             calendar,

@@ -68,7 +68,7 @@ impl SummaryConsole {
             token: setup.tokens.issue(&console.name(&setup.scenario), TOKEN_LIFE),
             name: object.name.clone(),
             multicast: setup.multicast,
-            hashes: console.kind == ConsoleKind::Summary,
+            hashes: false,
             reveal_channel_keys: true,
             seed: rand::random(),
         };
