@@ -170,7 +170,8 @@ mod tests {
         topology.links.extend((0..400).map(|link| Link::new(Some(1 + link % 4), 1)));
         let line = |line: u32| Line { link: 5 + line % 400, ..topology.lines[0] };
         topology.lines = (0..2800).map(line).collect();
-        (topology.summarised, topology.summarised_links) = (Vec::from([0..2800]), 400);
+        topology.summarised.push(0..2800);
+        topology.summarised_links = 400;
         let hosts = (0..8).map(|host| (host, NonZeroU16::MIN)).collect();
         let directory = Directory::new(&topology, [Vec::new(), hosts]);
         assert!((0..2800).all(|line| directory.host(line) == directory.host(line % 400)));

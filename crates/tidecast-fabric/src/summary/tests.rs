@@ -179,7 +179,8 @@ fn below_a_fluid(link: &Link, change: Option<Change>) -> Fared {
     let mut topology = Topology::simple(1, 100_000_000);
     topology.links.push(link.clone());
     topology.lines = vec![Line { link: 1, ..topology.lines[0] }; 3];
-    (topology.summarised, topology.summarised_links) = (Vec::from([0..3]), 1);
+    topology.summarised.push(0..3);
+    topology.summarised_links = 1;
     let fabric = Fabric::on_one_host(topology, ([127, 0, 0, 1], 0).into());
     let (mailbox, switch) = (Mailbox::default(), Waker::new().unwrap());
     let mut lines = SummaryLines::new(fabric.into(), vec![0, 1, 2], mailbox.clone(), switch);
