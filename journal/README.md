@@ -205,6 +205,7 @@ it is. Commit 400fe04 is version 0.1.0. The carousel is whole for the last time 
 | [Fabric's virtual time](fabric-virtual-time.md), [Fabric across hosts](fabric-across-hosts.md) | How does the simulated network stay accurate on busy machines, and on many? |
 | [Lab consoles](lab-consoles.md), [Lab hosts](lab-hosts.md), [Packet checker](packet-checker.md), [The lab on coded channels](lab-on-coded-channels.md) | How does the lab run and check a large crowd? |
 | [Summary consoles](summary-consoles.md), [Hosts set aside](lab-hosts-set-aside.md), [The true morning](true-morning.md) | How does the lab play a true-size morning, and which hosts count? |
+| [A lab for five million](lab-for-five-million.md) | How does the lab hold 100,000 access links, and lose nothing between hosts? |
 | [Light consoles](light-consoles.md) | How can the lab hold five million real connections? |
 | [Where the time goes](where-the-time-goes.md) | What limits the main job at full size? |
 | [Lucky seeds](lucky-seeds.md) | What is done with a test that passed by the luck of its seed? |
