@@ -1,7 +1,7 @@
 //! `tidecast network feed`.
 
 use std::fs::File;
-use std::io::{self, BufRead, BufReader, Read};
+use std::io::{self, BufReader, Read};
 use std::path::{Path, PathBuf};
 use std::sync::mpsc;
 use std::thread;
@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use clap::Args;
+use encoding_rs_io::DecodeReaderBytesBuilder;
 use tidecast_edge::admin::{self, Client, Fed, FeedKind};
 use tidecast_trust::{FeedReader, decode_text};
 use tidecast_wire::network_map::AddressTable;
@@ -21,7 +22,9 @@ const SEND_EVERY: Duration = Duration::from_secs(1);
 /// So many lines of changes go in one update at most, and may wait for the next.
 const LINES_AT_ONCE: usize = 500_000;
 /// No line of a feed is nearly so long.
-const LONGEST_LINE: u64 = 4096;
+const LONGEST_LINE: usize = 4096;
+/// It ends what is kept of a longer one, so that this can't pass for a good line.
+const CUT_SHORT: &str = " and so on";
 
 #[derive(Args)]
 pub struct Feed {
@@ -52,7 +55,7 @@ impl Feed {
         let mut input = open(&file).with_context(in_file)?;
         client.begin()?;
         if self.changes {
-            return follow(&mut client, input, &file);
+            return follow(&self.fleet, &mut client, input, &file);
         }
         let reader = FeedReader::new(&*client.committed_network()?);
         let mut bytes = Vec::new();
@@ -77,7 +80,12 @@ impl Feed {
 }
 
 /// Sends changes until the input ends. It outlasts any outage of the fleet, and reads no further meanwhile.
-fn follow(client: &mut Client, input: impl Read + Send + 'static, file: &Path) -> Result<()> {
+fn follow(
+    fleet: &FleetOption,
+    client: &mut Client,
+    input: impl Read + Send + 'static,
+    file: &Path,
+) -> Result<()> {
     let lines = lines_of(input);
     let mut reader = FeedReader::new(&*client.committed_network()?);
     let (mut next_line, mut has_bad_lines, mut last) = (1, false, None);
@@ -90,10 +98,9 @@ fn follow(client: &mut Client, input: impl Read + Send + 'static, file: &Path) -
         let text = batch.concat();
         let (mut table, mut bad) = reader.changes(&text, next_line);
         // The map may have gained links.
-        if !bad.is_empty()
-            && let Ok(map) = client.committed_network()
-        {
-            reader = FeedReader::new(&map);
+        if !bad.is_empty() {
+            reader =
+                FeedReader::new(&*through_outages(fleet, client, |it| it.committed_network())?);
             (table, bad) = reader.changes(&text, next_line);
         }
         if !bad.is_empty() {
@@ -101,16 +108,12 @@ fn follow(client: &mut Client, input: impl Read + Send + 'static, file: &Path) -
             has_bad_lines = true;
         }
         (next_line, due) = (next_line + batch.len() as u64, Instant::now() + SEND_EVERY);
-        while table.prefixes() > 0 {
-            match client.feed(FeedKind::Changes, &table) {
-                Ok(fed) => (last, table) = (Some(fed), AddressTable::default()),
-                Err(error @ admin::Error::NoQuorum { .. }) => {
-                    note!("Warning: {error}. Trying again");
-                    // Its edges may have changed.
-                    client.begin().ok();
-                }
-                Err(error) => return Err(error.into()),
-            }
+        if table.prefixes() > 0 {
+            // This learns of new edges while an old one can still name them.
+            through_outages(fleet, client, Client::begin)?;
+            last = Some(through_outages(fleet, client, |client| {
+                client.feed(FeedKind::Changes, &table)
+            })?);
         }
     }
     last.map_or_else(|| Ok(say!("No line changed the feed.")?), report)?;
@@ -120,22 +123,47 @@ fn follow(client: &mut Client, input: impl Read + Send + 'static, file: &Path) -
     Ok(())
 }
 
-/// Each line with its end. One that is not text is left for the reader to name.
+fn through_outages<T>(
+    fleet: &FleetOption,
+    client: &mut Client,
+    call: impl Fn(&mut Client) -> Result<T, admin::Error>,
+) -> Result<T> {
+    loop {
+        match call(client) {
+            Err(error @ (admin::Error::NoQuorum { .. } | admin::Error::Unreachable(_))) => {
+                note!("Warning: {error}. Trying again")
+            }
+            other => return Ok(other?),
+        }
+        // The fleet may have other edges by now, which only the folder knows.
+        let known = std::mem::replace(client, fleet.client()?);
+        if known.has_majority() {
+            *client = known;
+        }
+    }
+}
+
+/// Each line as it comes, ending in a line feed. One that is too long, or is not text, is left for the reader to name.
 fn lines_of(input: impl Read + Send + 'static) -> mpsc::Receiver<io::Result<String>> {
     let (sender, lines) = mpsc::sync_channel(LINES_AT_ONCE);
-    let mut input = BufReader::new(input);
+    let text = DecodeReaderBytesBuilder::new().utf8_passthru(true).strip_bom(true).build(input);
+    let (mut bytes, mut last) = (BufReader::new(text).bytes(), 0);
     let mut next = move || {
         let mut line = Vec::new();
-        if input.by_ref().take(LONGEST_LINE).read_until(b'\n', &mut line)? == 0 {
-            return Ok(None);
+        while let Some(byte) = bytes.next().transpose()? {
+            match (std::mem::replace(&mut last, byte), byte) {
+                (b'\r', b'\n') => {}
+                (_, b'\r' | b'\n') => return Ok(Some(line)),
+                _ if line.len() < LONGEST_LINE => line.push(byte),
+                _ if line.len() == LONGEST_LINE => line.extend(CUT_SHORT.bytes()),
+                _ => {}
+            }
         }
-        if line.len() as u64 == LONGEST_LINE && !line.ends_with(b"\n") {
-            return Err(io::Error::other(format!("a line has over {LONGEST_LINE} bytes")));
-        }
-        Ok(Some(String::from_utf8_lossy(&line).trim_start_matches('\u{feff}').to_owned()))
+        Ok(Some(line).filter(|line| !line.is_empty()))
     };
+    let as_text = |line: Vec<u8>| String::from_utf8_lossy(&line).into_owned() + "\n";
     thread::spawn(move || {
-        std::iter::from_fn(|| next().transpose()).try_for_each(|it| sender.send(it)).ok()
+        std::iter::from_fn(|| next().transpose()).try_for_each(|it| sender.send(it.map(as_text)))
     });
     lines
 }

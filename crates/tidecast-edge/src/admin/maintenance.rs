@@ -182,6 +182,13 @@ fn objection(status: &Status, edge: EdgeId, step: Step) -> Option<String> {
     if is_last && status.is_dependable(edge) && status.keeps_titles(edge) {
         return Some("no edge that serves would be left".into());
     }
+    let lacking = last_set.iter().filter(stays).filter(|it| status.lacks_feed(**it));
+    if !status.lacks_feed(edge)
+        && let Some(other) = lacking.clone().next()
+        && last_set.iter().filter(stays).count() - lacking.count() < needed_of(&last_set)
+    {
+        return Some(format!("edge {other} has yet to fetch the feed"));
+    }
     let (others, needed) =
         (|| last_set.iter().filter(|voter| **voter != edge), needed_of(&last_set));
     status.titles.iter().filter(|title| !title.withdrawn).find_map(|title| {
@@ -226,6 +233,14 @@ mod tests {
             let is_needed = [0, 2].map(|edge| objection(&status, EdgeId(edge), step).is_some());
             assert_eq!(is_needed, [false, true]);
         }
+    }
+
+    #[test]
+    fn an_edge_with_the_feed_is_needed_while_too_few_others_have_it() {
+        let status = status::tests::serving(3, |id, report| report.feed = (id > 0).then_some(7));
+        assert_eq!(status.waiting_for, ["edge 0 to fetch the feed"]);
+        let is_needed = [0, 1].map(|edge| objection(&status, EdgeId(edge), Step::Stop).is_some());
+        assert_eq!(is_needed, [false, true]);
     }
 
     fn set(edges: &[u16]) -> BTreeSet<EdgeId> {

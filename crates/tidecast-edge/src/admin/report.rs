@@ -30,6 +30,9 @@ pub struct EdgeReport {
     pub faults: BTreeMap<String, String>,
     /// How many published titles it has no whole copy of.
     pub titles_lacking: u64,
+    /// The number of the last whole feed on its disk. It is 0 if that has only changes, and absent if it has no feed.
+    #[serde(default)]
+    pub feed: Option<u64>,
     /// The version of Tidecast that it runs.
     pub version: String,
     /// The certificate that it shows.
@@ -154,6 +157,7 @@ impl EdgeReport {
             health,
             faults,
             titles_lacking: titles_lacking as u64,
+            feed: None,
             version: VERSION.into(),
             certificate: Some(certificate),
             admins: fleet.admins_seen(),

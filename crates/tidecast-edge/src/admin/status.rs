@@ -137,6 +137,12 @@ impl Status {
         self.report(edge).is_none_or(|report| !report.fleet.only_votes)
     }
 
+    /// Whether an edge answers, and another has a later feed on its disk.
+    pub(super) fn lacks_feed(&self, edge: EdgeId) -> bool {
+        let mut feeds = self.edges.iter().flat_map(|it| &it.report).map(|report| report.feed);
+        self.report(edge).is_some_and(|own| feeds.any(|feed| feed > own.feed))
+    }
+
     /// Whether it lists a title, which has enough good copies or needs none.
     pub fn is_stored(&self, name: &Name) -> bool {
         self.titles.iter().any(|title| title.name == *name && self.copies_lacking(title).is_none())
@@ -228,6 +234,7 @@ impl Status {
                 Some(format!("the operator to renew edge {}'s certificate", edge.id))
             }
             Health::Filling => Some(format!("edge {} to fetch its titles", edge.id)),
+            _ if self.lacks_feed(edge.id) => Some(format!("edge {} to fetch the feed", edge.id)),
             _ => None,
         });
         let titles = self.titles.iter().filter_map(|title| self.copies_lacking(title));

@@ -139,14 +139,14 @@ impl Keeper {
         let (own, voters) = (self.fleet.status().edge, self.fleet.known_members().voters);
         let (began, mut awaited) = (Instant::now(), self.others());
         let (mut deadline, mut holders) = (began + SPREAD_WAIT, BTreeSet::new());
-        holders.extend((self.standing.borrow().stored >= version).then_some(own));
+        holders.extend((self.standing.borrow().stored == version).then_some(own));
         while !awaited.is_empty() && Instant::now() < deadline {
             let ask = async |edge| Some((edge, self.ask(edge, false).await.ok()?.0.standing));
             let answers = join_all(Vec::from_iter(awaited.drain(..).map(ask))).await;
             for (edge, Standing { stored, failed }) in answers.into_iter().flatten() {
-                if stored >= version {
+                if stored == version {
                     holders.insert(edge);
-                } else if failed < version {
+                } else if stored.max(failed) < version {
                     awaited.push(edge);
                 }
             }

@@ -69,8 +69,8 @@ fn read(path: &Path, fits: impl Fn(u64) -> bool) -> io::Result<(Stored, AddressT
     let parse = |bytes: Bytes| {
         let (hash, rest) = bytes.split_first_chunk::<{ blake3::OUT_LEN }>()?;
         let mut rest = (blake3::hash(rest) == *hash).then(|| bytes.slice_ref(rest))?;
-        let mut version =
-            || Some(Version { number: rest.try_get_u64().ok()?, random: rest.try_get_u64().ok()? });
+        let mut next = || rest.try_get_u64().ok();
+        let mut version = || Some(Version { origin: next()?, number: next()?, random: next()? });
         let stored = Stored { base: version()?, own: version()? };
         Some((stored, AddressTable::read(rest)?))
     };
@@ -78,7 +78,8 @@ fn read(path: &Path, fits: impl Fn(u64) -> bool) -> io::Result<(Stored, AddressT
 }
 
 fn write(folder: &Path, name: &str, stored: Stored, table: &AddressTable) -> io::Result<()> {
-    let numbers = [stored.base, stored.own].into_iter().flat_map(|it| [it.number, it.random]);
+    let numbers =
+        [stored.base, stored.own].into_iter().flat_map(|it| [it.origin, it.number, it.random]);
     let mut pieces = vec![Bytes::from_iter(numbers.flat_map(u64::to_be_bytes))];
     pieces.extend(table.pieces());
     let mut hasher = blake3::Hasher::new();

@@ -27,6 +27,8 @@ const RECENT_PREFIXES: usize = 1 << 18;
 /// Orders feeds. The default is that of an edge which has never had one.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Version {
+    /// The number of the last whole feed. Changes that were made to an earlier one, or to none, can't outrank it.
+    origin: u64,
     /// It follows the time of day, so that an update outranks any that restored edges have forgotten.
     number: u64,
     random: u64,
@@ -118,6 +120,12 @@ impl Keeper {
         self.held.borrow().feed.clone()
     }
 
+    /// The number of the last whole feed on its disk, if that has any feed.
+    pub fn stored_origin(&self) -> Option<u64> {
+        let stored = self.standing.borrow().stored;
+        (stored != Version::default()).then_some(stored.origin)
+    }
+
     /// Fails unless a table of this size can be read and merged beside the present feed.
     pub fn check_room(&self, kind: FeedKind, bytes: u64) -> Result<(), FeedError> {
         let copied = if kind == FeedKind::Changes { self.held.borrow().feed.bytes() } else { 0 };
@@ -133,14 +141,17 @@ impl Keeper {
         table: AddressTable,
     ) -> Result<Vec<EdgeId>, FeedError> {
         let mut stored = self.stored.lock().await;
+        // A leader that is paused from here on must not outrank its successor.
+        let began = self.fleet.stamp_time().unwrap_or(0);
         let (latest, holder) = self.latest_of_most_voters().await?;
         if kind == FeedKind::Changes && latest > self.version() {
             self.fetch(holder, &mut stored).await?;
         }
-        let number = self.fleet.stamp_time().unwrap_or(0).max(latest.number.saturating_add(1));
-        let version = Version { number, random: rand::random() };
+        let number = began.max(latest.number.saturating_add(1));
+        let origin = if kind == FeedKind::Whole { number } else { self.version().origin };
+        let version = Version { origin, number, random: rand::random() };
         self.take(vec![Update { kind, version, table: table.into() }], &mut stored).await?;
-        drop(stored);
+        // No other update follows until this has spread, so an edge that has a later version has lost this one.
         self.spread(version).await
     }
 

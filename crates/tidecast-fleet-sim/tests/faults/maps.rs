@@ -90,6 +90,29 @@ fn a_dropped_relay_stays_dropped_after_a_fork_though_an_older_command_has_set_th
 }
 
 #[test]
+fn a_dropped_relay_stays_dropped_after_a_restore_unless_a_later_map_has_added_it() {
+    for adds_it_again in [false, true] {
+        let (mut fleet, mut file) = fleet_with_a_map();
+        let disks = [0, 1].map(|index| fleet.machines[index].disk.clone());
+        fleet.run_for(s(1.0));
+        fleet.set_archive_up(false);
+        set(&mut fleet, &mut file.clone(), Access::Relay(0), false);
+        fleet.stop_all();
+        fleet.set_archive_up(true);
+        (0..).zip(disks).for_each(|(index, disk)| fleet.restart_with(index, disk));
+        fleet.settle();
+        set(&mut fleet, &mut file, Access::FullRate, false);
+        if adds_it_again {
+            set(&mut fleet, &mut file, Access::Relay(0), false);
+            set(&mut fleet, &mut file, Access::Relay(0), true);
+        }
+        fleet.start(2);
+        fleet.run_for(s(10.0));
+        assert_eq!(open(&fleet), [adds_it_again, true, false]);
+    }
+}
+
+#[test]
 fn a_checkpoint_has_no_entry_that_waits_and_hides_no_damage() {
     let (mut fleet, mut file) = fleet_with_a_map();
     set(&mut fleet, &mut file, Access::Relay(0), false);

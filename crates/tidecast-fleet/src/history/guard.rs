@@ -9,6 +9,7 @@ use immutable_chunkmap::map::MapS;
 use serde::{Deserialize, Serialize};
 use tidecast_wire::catalogue::Catalogue;
 use tidecast_wire::ids::{ConsoleId, EdgeId, Name};
+use tidecast_wire::relay::RelayKey;
 use tidecast_wire::studio::StudioId;
 use tidecast_wire::token::Fingerprint;
 
@@ -25,6 +26,8 @@ pub enum Subject {
     Network,
     Edge(EdgeId),
     Studio(StudioId),
+    /// Only its grants are noted. Commands contend for the whole map.
+    Relay(RelayKey),
 }
 
 impl fmt::Display for Subject {
@@ -38,6 +41,7 @@ impl fmt::Display for Subject {
             Self::Network => f.write_str("the network map"),
             Self::Edge(id) => write!(f, "edge {id}"),
             Self::Studio(_) => f.write_str("a studio with these names"),
+            Self::Relay(_) => f.write_str("a relay"),
         }
     }
 }
@@ -67,6 +71,17 @@ pub fn subjects(edit: &Edit) -> Vec<Subject> {
         | Edit::RevokeCertificates(_)
         | Edit::MoveEdge(_)
         | Edit::RemoveEdge(_) => Vec::new(),
+    }
+}
+
+/// The relays that an edit adds or alters. A whole map may do so to any.
+fn relays_given(edit: &Edit) -> Vec<RelayKey> {
+    match edit {
+        Edit::SetNetwork(map) => map.relays().iter().map(|relay| relay.key).collect(),
+        Edit::ChangeNetwork(change) => {
+            change.relays().into_values().flatten().map(|relay| relay.key).collect()
+        }
+        _ => Vec::new(),
     }
 }
 
@@ -101,7 +116,8 @@ impl Guard {
     /// An edit that changes nothing is noted too: withdrawing a withdrawn title must defeat an older publish.
     /// One that is only reinstated comes with no catalogue from `before` it, and undoes nothing.
     pub fn note(&mut self, edit: &Edit, slot: u64, before: Option<&Catalogue>) {
-        for subject in subjects(edit) {
+        let relays = relays_given(edit).into_iter().map(Subject::Relay);
+        for subject in subjects(edit).into_iter().chain(relays) {
             let (grants, times) = match (before, edit, &subject) {
                 (None, ..) => (false, false),
                 (Some(before), Edit::Publish(name, new), _) => (

@@ -51,7 +51,7 @@ impl State {
             (Edit::RemoveTokenKey(key), _) => {
                 catalogue.token_keys.as_ref().is_some_and(|keys| keys.contains_key(key))
             }
-            (Edit::SetNetwork(map), _) => self.limited_map(map).is_some(),
+            (Edit::SetNetwork(map), _) => self.limited_map(map, |_| false).is_some(),
             (Edit::SetBranch { branch, now, .. }, Subject::Branch(name)) => {
                 catalogue.branches.get(name).is_some_and(|old| {
                     let (lost, today) = (branch.as_ref(), today.max(*now));

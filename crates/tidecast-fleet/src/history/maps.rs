@@ -82,10 +82,20 @@ impl State {
     }
 
     /// The edit that takes from the map's relays and rates whatever `other` does not give them, if that is anything.
-    pub(super) fn limited_map(&self, other: &NetworkMap) -> Option<Edit> {
+    ///
+    /// Any later map overtakes its rates. A relay is spared only if one has added or altered that very relay.
+    pub(super) fn limited_map(
+        &self,
+        other: &NetworkMap,
+        is_overtaken: impl Fn(&Subject) -> bool,
+    ) -> Option<Edit> {
         let present = self.catalogue.network.as_deref()?;
-        let fewer = present.with_relays_limited_by(other);
-        let limited = fewer.as_ref().unwrap_or(present).with_rates_limited_by(other).or(fewer)?;
+        let fewer = present.with_relays_within(|key| {
+            let limit = if is_overtaken(&Subject::Relay(key)) { present } else { other };
+            limit.relay_or_cache(key)
+        });
+        let rates = if is_overtaken(&Subject::Network) { present } else { other };
+        let limited = fewer.as_ref().unwrap_or(present).with_rates_limited_by(rates).or(fewer)?;
         Some(Edit::SetNetwork(limited.into()))
     }
 }

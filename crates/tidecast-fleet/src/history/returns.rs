@@ -65,8 +65,8 @@ impl State {
             Edit::Reschedule(title, at) => cap(title, at),
             // The entry has the whole map, since no edit only narrows relays and lowers rates.
             Edit::SetNetwork(lost) => {
-                let nothing_left = || Rejection::Overtaken(Subject::Network.to_string());
-                restriction = self.limited_map(lost).ok_or_else(nothing_left)?;
+                let left = self.limited_map(lost, is_granted);
+                return left.ok_or_else(|| Rejection::Overtaken(Subject::Network.to_string()));
             }
             Edit::SetBranch { name, branch, now, releases } => {
                 if let Some(old) = self.catalogue.branches.get(name) {

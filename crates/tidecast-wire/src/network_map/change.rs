@@ -157,7 +157,7 @@ impl MapChange {
     }
 
     /// Each relay that it adds or alters, and `None` for each that it drops.
-    pub(super) fn relays(&self) -> BTreeMap<RelayKey, Option<Relay>> {
+    pub fn relays(&self) -> BTreeMap<RelayKey, Option<Relay>> {
         let Ok(RelaySteps { relays, dropped }) = minicbor::decode(&self.relays) else {
             return BTreeMap::new();
         };

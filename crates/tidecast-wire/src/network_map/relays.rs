@@ -134,7 +134,8 @@ impl NetworkMap {
         })
     }
 
-    fn with_relays_within<'a>(
+    /// The map in which each relay has no more than its `limit`, if that takes anything from one.
+    pub fn with_relays_within<'a>(
         &self,
         limit: impl Fn(RelayKey) -> Option<&'a Relay>,
     ) -> Option<Self> {

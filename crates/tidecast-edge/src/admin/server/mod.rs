@@ -186,6 +186,7 @@ impl Server {
                 }
                 let draining = *self.drain.borrow();
                 let edge = EdgeReport::gather(fleet, &self.store, &self.stats, draining);
+                let edge = EdgeReport { feed: self.feed.stored_origin(), ..edge };
                 let mut rates = if links { self.stats.link_rates() } else { Vec::new() };
                 let mut links = if links {
                     self.stats.link_statuses(&self.stats.outcomes())
