@@ -175,6 +175,7 @@ it is. Commit 400fe04 is version 0.1.0. The carousel is whole for the last time 
 | [What an operator reads](true-status.md) | How does an edge tell a failed download from one that moved, and when is a fleet ready? |
 | [Counting downloads](counting-downloads.md) | How is a download counted once, whichever edges hear of it? |
 | [Watching a release](watching-a-release.md) | Where is a release's progress added up, and how true is it? |
+| [Reporting on a release](reporting-on-a-release.md) | Where do the figures of `tidecast report` come from? |
 
 ## Trust
 

@@ -8,6 +8,7 @@ mod block_cache;
 mod context;
 mod data_dir;
 mod disk;
+mod download_log;
 mod feed;
 mod fingerprints;
 mod https;

@@ -47,6 +47,8 @@ macro_rules! stats {
             intake: Mutex<Intake>,
             finished: Mutex<FinishedSet>,
             credits: Mutex<Credits>,
+            /// The downloads that its log lacks, if it keeps one.
+            ended: Mutex<Option<Vec<crate::finished::Ended>>>,
             /// When it last knew that an edge might run 0.6, and whether it still does.
             old_edges: Mutex<Option<(Time, bool)>>,
             refusals_by_reason: Mutex<BTreeMap<String, u64>>,

@@ -37,9 +37,11 @@ mod paused;
 mod plan;
 mod put_back;
 mod relay;
+mod report;
 mod revoke;
 mod secrets;
 mod source;
+mod spread;
 mod status;
 mod stray_keys;
 mod studio_names;
@@ -94,6 +96,8 @@ enum Command {
     Status(status::Status),
     /// Serve a live page about a release, until Ctrl-C
     Watch(watch::Watch),
+    /// Show how a title's downloads went: stretch by route and link, links' peaks, and why any were slow
+    Report(report::Report),
     /// List the titles
     List(titles::List),
     /// Change when a title is released
@@ -205,6 +209,7 @@ impl Command {
             Self::Paused(command) => command.run()?,
             Self::Discard(command) => command.run()?,
             Self::Gateway(command) => command.run()?,
+            Self::Report(command) => command.run()?,
             Self::Status(command) => return command.run(),
             Self::Watch(command) => command.run()?,
             Self::List(command) => command.run()?,

@@ -1,6 +1,7 @@
 //! The operator's side.
 
 mod consoles;
+mod downloads;
 mod feed;
 mod one_edge;
 

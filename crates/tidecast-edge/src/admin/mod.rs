@@ -46,6 +46,7 @@ pub use tidecast_store::{SharedBytes, SharedExtent};
 use tidecast_wire::ids::{EdgeId, Name, ObjectId};
 pub use watch::{Look, Watcher};
 
+pub use crate::download_log::LogEntry;
 pub use crate::feed::FeedKind;
 
 const VERSION: &str = env!("CARGO_PKG_VERSION");

@@ -26,6 +26,7 @@ use tidecast_wire::token::{Fingerprint, TokenKey, TokenKeys};
 use super::finished::Finished;
 use super::repeaters::Repeaters;
 use super::{EdgeReport, LinkStatus, RelayStatus, TitleStatus};
+use crate::download_log::LogEntry;
 use crate::feed::FeedKind;
 use crate::totals::Totals;
 
@@ -186,6 +187,8 @@ pub(super) enum Request {
     Feed { kind: FeedKind, bytes: u64 },
     /// [`Placed`].
     LinksOf { address: IpAddr },
+    /// [`Logged`], again until one is empty.
+    Log { title: Name },
     /// [`TrustedKeys`].
     TokenKeys {
         #[serde(default)]
@@ -209,6 +212,7 @@ impl Request {
             self,
             Self::Ready {}
                 | Self::Report { .. }
+                | Self::Log { .. }
                 | Self::Figures {}
                 | Self::Copies { .. }
                 | Self::Titles { .. }
@@ -401,6 +405,11 @@ pub struct Fed {
     pub prefixes: u64,
     /// The edges that have yet to store it.
     pub lacking: Vec<EdgeId>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) struct Logged {
+    pub entries: Vec<LogEntry>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

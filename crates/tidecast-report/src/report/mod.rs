@@ -6,7 +6,7 @@ mod event_row;
 mod figures;
 mod files;
 mod hosts;
-mod html;
+pub mod html;
 mod kinds;
 mod merged;
 mod others;

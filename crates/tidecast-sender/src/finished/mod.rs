@@ -5,6 +5,7 @@
 //! IDs in any edge's [`FinishedSet`], so no order of deaths, cuts and repeats counts a download twice.
 
 mod credits;
+mod ended;
 mod intake;
 mod lineage;
 mod record;
@@ -12,6 +13,7 @@ mod set;
 mod sums;
 
 pub(crate) use credits::Credits;
+pub use ended::Ended;
 pub use intake::{Batch, KEPT_WITHIN};
 pub(crate) use intake::{Intake, Ration};
 pub use record::{FinishedId, Place, Record};

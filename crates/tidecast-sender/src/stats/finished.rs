@@ -7,13 +7,27 @@ use tidecast_wire::time::Time;
 
 use super::Stats;
 use crate::base::lock::lock;
-use crate::finished::{Batch, FinishedSet, Intake, Record, Sums};
+use crate::finished::{Batch, Ended, FinishedSet, Intake, Record, Sums};
 use crate::links::{Completion, DownloadId};
 
 /// How long after the last edge of 0.6 has gone a repeat can still follow a report that was counted outside the set.
 const OLD_REPEATS: Duration = Duration::from_secs(15);
 
+/// So many downloads can wait for a log whose disk hangs.
+const MOST_UNLOGGED: usize = 100_000;
+
 impl Stats {
+    /// The downloads that have finished here since the last call. None are kept before the first.
+    pub fn take_ended(&self) -> Vec<Ended> {
+        lock(&self.ended).replace(Vec::new()).unwrap_or_default()
+    }
+
+    pub(crate) fn note_ended(&self, download: Ended) {
+        if let Some(ended) = lock(&self.ended).as_mut().filter(|it| it.len() < MOST_UNLOGGED) {
+            ended.push(download);
+        }
+    }
+
     /// The whole fleet's finished downloads, as far as this edge has heard.
     pub fn finished(&self) -> MutexGuard<'_, FinishedSet> {
         lock(&self.finished)

@@ -1,11 +1,10 @@
 //! Like consoles, taken as a fluid: all that are downloading get one rate, and finish in order.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 
 use serde::Serialize;
 
-/// Times and stretches are counted in steps of this factor.
-const RESOLUTION: f64 = 1.002;
+use crate::spread::Spread;
 
 /// The consoles below one link that have one rate of line, and have multicast or don't.
 pub(super) struct Flow {
@@ -27,17 +26,6 @@ pub(super) struct Completion {
     pub finish_s: Spread,
     pub stretch: Spread,
 }
-
-#[derive(Clone, Serialize)]
-pub(super) struct Spread {
-    pub p50: f64,
-    pub p99: f64,
-    pub max: f64,
-}
-
-/// How many consoles had each value.
-#[derive(Default)]
-pub(super) struct Histogram(BTreeMap<i32, f64>);
 
 impl Flow {
     pub fn new(line_bps: f64, has_multicast: bool, cohort: f64) -> Self {
@@ -68,25 +56,6 @@ impl Flow {
         while let Some((arrived, from)) = self.cohorts.pop_front_if(|it| it.1 + bits <= served) {
             finish(arrived, now + (from + bits - before) / self.rate_bps);
         }
-    }
-}
-
-impl Histogram {
-    pub fn add(&mut self, value: f64, consoles: f64) {
-        *self.0.entry(value.log(RESOLUTION).round() as i32).or_default() += consoles;
-    }
-
-    pub fn spread(&self) -> Spread {
-        let all: f64 = self.0.values().sum();
-        let value = |share_above: f64| {
-            let mut above = 0.0;
-            let found = self.0.iter().rev().find(|(_, consoles)| {
-                above += **consoles;
-                above > share_above * all
-            });
-            found.map_or(0.0, |(step, _)| RESOLUTION.powi(*step))
-        };
-        Spread { p50: value(0.5), p99: value(0.01), max: value(0.0) }
     }
 }
 

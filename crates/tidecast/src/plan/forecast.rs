@@ -11,8 +11,9 @@ use tidecast_wire::ids::ObjectId;
 use tidecast_wire::layout::Layout;
 use tidecast_wire::network_map::NetworkMap;
 
-use super::flow::{Completion, Flow, Histogram};
+use super::flow::{Completion, Flow};
 use super::network::{Load, Network};
+use crate::spread::Histogram;
 
 /// The rates of line that stand for the crowd's, which are spread evenly on a logarithmic scale.
 const LINES: u32 = 16;

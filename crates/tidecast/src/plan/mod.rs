@@ -14,7 +14,7 @@ use serde::Serialize;
 use tidecast_report::scenario::Shape;
 use tidecast_trust::units::{Rate, Size, Span};
 use tidecast_trust::{parse_map, read_text};
-use tidecast_wire::network_map::MAX_RELAYS;
+use tidecast_wire::network_map::{MAX_RELAYS, NetworkMap};
 
 use self::flow::Completion;
 use self::forecast::{Release, forecast};
@@ -74,6 +74,9 @@ pub struct Plan {
     /// How many edges are up, if their ports are to limit unicast [default: as many as it takes]
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..))]
     edges: Option<u16>,
+    /// Spread the edges over so many sites, and plan for the loss of one. --edges then counts all sites
+    #[arg(long, value_parser = clap::value_parser!(u16).range(3..))]
+    sites: Option<u16>,
     /// What an edge's port carries
     #[arg(long, value_name = "RATE", default_value = "25Gbit")]
     port_rate: Rate,
@@ -100,9 +103,20 @@ struct Answer {
     /// It is above `--relay-rate` if a map can't hold enough of those.
     relay_rate_bps: u64,
     completion_with_them: Completion,
+    plain_caches: Caches,
     /// Why the release does not fit, if it doesn't.
     warnings: Vec<String>,
     links: Vec<Link>,
+}
+
+/// The same release with no multicast, and caches in place of relays.
+#[derive(Serialize)]
+struct Caches {
+    /// With only the map's.
+    completion: Completion,
+    /// Those of `--relay-rate` that would give every home its line's rate, and the times then.
+    caches_to_add: u64,
+    completion_with_them: Completion,
 }
 
 #[derive(Serialize)]
@@ -141,6 +155,8 @@ impl Plan {
         ensure!(slowest <= fastest, "the slowest line, {slowest}, is above the fastest, {fastest}");
         let least = slowest.min(self.port_rate).min(self.relay_rate);
         ensure!(least.0 > 0 && self.size.0 > 0, "the size and every rate must be above 0");
+        let edges_up = self.edges.map(|all| all - self.sites.map_or(0, |it| all.div_ceil(it)));
+        ensure!(self.edges >= self.sites || self.edges.is_none(), "each site needs an edge");
         let port_bps = PORT_FILL * self.port_rate.0 as f64;
         let mut release = Release {
             length: self.size.0,
@@ -154,7 +170,7 @@ impl Plan {
             without_multicast: self.without_multicast * (1.0 - self.home_repeaters),
             repeater_bps: self.repeater_rate.0 as f64,
             repair: self.repair,
-            ports_bps: self.edges.map_or(f64::INFINITY, |edges| f64::from(edges) * port_bps),
+            ports_bps: edges_up.map_or(f64::INFINITY, |edges| f64::from(edges) * port_bps),
             adds_relays: false,
         };
         let as_mapped = forecast(&map, &release)?;
@@ -202,7 +218,7 @@ impl Plan {
 
         let (consoles, sent_bps) = (as_mapped.consoles_at_once, as_mapped.from_edges_bps);
         let needed = (consoles / CONSOLES_PER_EDGE).max(sent_bps / port_bps).ceil().max(1.0);
-        let needed = self.edges.map_or(needed, f64::from);
+        let needed = edges_up.map_or(needed, f64::from);
         if consoles > needed * CONSOLES_PER_EDGE {
             warnings.push(format!(
                 "the crowd does not fit on {}, so some consoles will wait longer than this",
@@ -210,7 +226,7 @@ impl Plan {
             ));
         }
         let cores = CORES_FOR_CONSOLES * consoles / CONSOLES_PER_EDGE + sent_bps / BPS_PER_CORE;
-        let with_spares = needed as u64 + (needed as u64).div_ceil(EDGES_PER_SPARE);
+        let with_spares = self.with_spares(needed as u64);
         Ok(Answer {
             consoles_at_once: consoles.round() as u64,
             edges: Edges {
@@ -224,8 +240,35 @@ impl Plan {
             relays_to_add: links.iter().map(|link| link.relays_to_add).sum(),
             relay_rate_bps: relay_rate.0,
             completion_with_them: with_relays.completion,
+            plain_caches: self.plain_caches(&map, release)?,
             warnings,
             links,
+        })
+    }
+
+    fn with_spares(&self, needed: u64) -> u64 {
+        match (self.sites.map(u64::from), self.edges) {
+            (Some(_), Some(all)) => all.into(),
+            (Some(sites), None) => sites * needed.div_ceil(sites - 1),
+            (None, _) => needed + needed.div_ceil(EDGES_PER_SPARE),
+        }
+    }
+
+    /// Their origin has no limit but the links.
+    fn plain_caches(&self, map: &NetworkMap, release: Release) -> Result<Caches> {
+        let release = Release {
+            without_multicast: 1.0,
+            repeater_bps: 0.0,
+            ports_bps: f64::INFINITY,
+            adds_relays: false,
+            ..release
+        };
+        let as_mapped = forecast(map, &release)?;
+        let ample = forecast(map, &Release { adds_relays: true, ..release })?;
+        Ok(Caches {
+            completion: as_mapped.completion,
+            caches_to_add: ample.links.iter().map(|load| relays_for(load, self.relay_rate)).sum(),
+            completion_with_them: ample.completion,
         })
     }
 
@@ -251,6 +294,13 @@ impl Answer {
             let rate = Rate(self.relay_rate_bps);
             say!("With {} of {rate}", counted(self.relays_to_add, "more relay"))?;
             print_completion(&self.completion_with_them)?;
+        }
+        let Caches { completion, caches_to_add, completion_with_them } = &self.plain_caches;
+        say!("Plain caches in the relays' places, with no multicast")?;
+        print_completion(completion)?;
+        if *caches_to_add > 0 {
+            say!("With {}", counted(*caches_to_add, "more cache"))?;
+            print_completion(completion_with_them)?;
         }
         self.warnings.iter().try_for_each(|warning| say!("Warning: {warning}"))?;
         say!("\nLinks at their peaks, fullest first. Rates are in Mbit/s.")?;

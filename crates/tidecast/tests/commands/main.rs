@@ -30,6 +30,7 @@ mod regions;
 mod relays;
 mod releases;
 mod repeaters;
+mod reports;
 mod revocations;
 mod rollbacks;
 mod seeding;

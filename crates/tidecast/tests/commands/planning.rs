@@ -185,3 +185,25 @@ fn a_repeater_that_could_not_work_is_refused_with_its_line() {
             .refuse("plan map.toml --size 1GB --consoles 1", cause);
     }
 }
+
+#[test]
+fn a_lost_site_leaves_enough_edges() {
+    let (work, crowd) = (with_west("rate = '10Gbit'"), "--consoles 1000000 --over 2000s");
+    let edges = |options| {
+        let edges = &plan(&work, &format!("{crowd} --repair 0.01 {options}"))["edges"];
+        ["needed", "with_spares"].map(|it| edges[it].as_u64().unwrap())
+    };
+    assert_eq!([edges("--sites 3"), edges("--sites 3 --edges 7")], [[5, 9], [4, 7]]);
+    work.refuse("plan map.toml --size 1GB --consoles 1 --sites 3 --edges 2", "each site");
+}
+
+#[test]
+fn plain_caches_need_room_for_every_homes_line() {
+    let answer = plan(&with_west("rate = '10Gbit'"), "--consoles 2000 --over 1s");
+    // Each link has 1,000 homes, which want ten times its rate.
+    let caches = &answer["plain_caches"];
+    let stretch = |name: &str| caches[name]["stretch"]["p99"].as_f64().unwrap();
+    assert!((10.0..13.0).contains(&stretch("completion")), "{caches}");
+    assert!(stretch("completion_with_them") < 1.15, "{caches}");
+    assert_eq!((&caches["caches_to_add"], &answer["relays_to_add"]), (&6.into(), &0.into()));
+}

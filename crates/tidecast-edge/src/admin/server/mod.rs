@@ -30,12 +30,14 @@ use super::protocol::{
 use super::repeaters::Repeaters;
 use super::{EdgeReport, TitleStatus, VERSION};
 use crate::Stats;
+use crate::download_log::DownloadLog;
 use crate::feed::Keeper;
 use crate::totals::{self, finished, finished_file};
 
 mod archive;
 mod branches;
 mod copies;
+mod downloads;
 mod feed;
 mod indexes;
 mod losses;
@@ -72,6 +74,7 @@ pub async fn serve(
     let feed = Keeper::open(fleet.clone(), stats.clone(), &config.data_dir, memory).await.into();
     let server = Arc::new(Server {
         feed,
+        download_log: DownloadLog::new(&config.data_dir, fleet.clone(), stats.clone()).into(),
         fleet,
         store,
         stats,
@@ -88,6 +91,7 @@ pub async fn serve(
     let mut tasks = JoinSet::new();
     tasks.spawn(server.clone().seed_log());
     tasks.spawn(server.feed.clone().keep_level());
+    tasks.spawn(server.download_log.clone().keep());
     tasks.spawn(server.clone().keep_indexes());
     tasks.spawn(server.clone().show_loss());
     let saved = server.copies.load(&config.data_dir).await;
@@ -110,6 +114,7 @@ struct Server {
     store: Store,
     stats: Arc<Stats>,
     feed: Arc<Keeper>,
+    download_log: Arc<DownloadLog>,
     archive: Location,
     provider: Provider,
     /// What new titles get.
@@ -276,6 +281,7 @@ impl Server {
                 let fed = self.take_feed((kind, bytes), send, receive).await;
                 reply(send, fed).await
             }
+            Request::Log { title } => self.send_log(title, send).await,
             Request::LinksOf { address } => reply(send, self.links_of(address).await).await,
             Request::TokenKeys { committed } => {
                 reply(send, Ok(TrustedKeys { keys: self.token_keys(committed) })).await

@@ -8,4 +8,6 @@ mod series;
 mod tables;
 mod timeline;
 
+pub use escape::escape;
+pub use page::STYLE;
 pub(super) use page::page;

@@ -7,7 +7,8 @@ use crate::report::spelling::{grouped, percent, scaled, stretch, time};
 
 /// The p99 stretch that Tidecast aims for.
 const STRETCH_GOAL: f64 = 1.15;
-const STYLE: &str = include_str!("style.css");
+/// The style sheet of every report.
+pub const STYLE: &str = include_str!("style.css");
 
 pub(crate) fn page(report: &Report) -> String {
     let (scenario, verdict) = (&report.scenario, &report.verdict);

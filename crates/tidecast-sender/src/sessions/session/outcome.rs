@@ -9,7 +9,7 @@ use super::Session;
 use crate::base::tuning::PATIENCE;
 use crate::census::{Bytes, Routes};
 use crate::channels::shared::SharedState;
-use crate::finished::{FinishedId, Place, Ration, Record};
+use crate::finished::{Ended, FinishedId, Place, Ration, Record};
 use crate::links::{Completion, DownloadId, Reception};
 use crate::stats::Stats;
 
@@ -71,6 +71,7 @@ impl Session {
         // A run that finds every block on its disk only checks a download that has been counted.
         let is_allowed = record.bytes.total() > 0 && stats.intake().allows(came, &record, ration);
         if is_allowed {
+            stats.note_ended(Ended::new(&record, &measured, ration.title_bytes));
             let (elapsed_ms, tries) = (measured.elapsed_ms, record.repeats);
             stats.count_finished(came, record, Completion { download: id, elapsed_ms, tries });
         }

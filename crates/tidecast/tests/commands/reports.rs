@@ -1,0 +1,40 @@
+//! `tidecast report`, on running edges.
+
+use std::fs;
+
+use serde_json::Value;
+
+use crate::harness::{Workdir, wait_for};
+
+fn report(work: &Workdir, title: &str) -> Value {
+    serde_json::from_str(&work.run(&format!("report --fleet fleet {title} --json"))).unwrap()
+}
+
+#[test]
+fn a_report_has_each_download_and_its_links_peak_and_outlasts_a_restart() {
+    let (work, up) = Workdir::with_fleet();
+    let map = "[[link]]\nname = '<i>root'\nrate = '1Gbit'\nprefixes = ['10.0.0.0/8']\n";
+    fs::write(work.path("map"), map).unwrap();
+    work.run("network set --fleet fleet map");
+    work.publish("patch", 12_000_000);
+    work.publish("other", 1000);
+    work.run("get --fleet fleet other -o other-copy");
+    let get = |nth| work.start(&format!("get --fleet fleet patch -o {nth} --max-rate 20Mbit"));
+    [1, 2, 3].map(get).iter_mut().for_each(|get| get.succeed());
+    wait_for("the logs", || report(&work, "patch")["downloads"] == 3);
+
+    let _up = work.restart(up);
+    let figures = report(&work, "patch");
+    assert_eq!([&figures["downloads"], &figures["bytes"]], [3, 36_000_000], "{figures}");
+    assert!(figures["stretch"]["p99"].as_f64().unwrap() >= 1.0, "{figures}");
+    let link = &figures["links"][0];
+    assert_eq!((link["name"].as_str(), link["downloads"].as_u64()), (Some("<i>root"), Some(3)));
+    for (peak, most) in [("peak_bps", 1_000_000_000), ("unicast_peak_bps", 100_000_000)] {
+        assert!((1..most).contains(&link[peak].as_u64().unwrap()), "{figures}");
+    }
+
+    assert!(work.run("report --fleet fleet patch --page page").starts_with("Downloads: 3."));
+    let page = fs::read_to_string(work.path("page")).unwrap();
+    assert!(page.contains("<td>&lt;i&gt;root</td>") && !page.contains("<i>"));
+    work.refuse("report --fleet fleet unknown", "no title");
+}
