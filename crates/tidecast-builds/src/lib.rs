@@ -2,7 +2,7 @@
 //!
 //! A *build* is one version of a folder. A publisher makes a [`Release`] of it: one full title,
 //! patches from earlier builds, and an [`Index`] that lists them. On a console, an [`Install`]
-//! takes the cheapest of those and applies them in place.
+//! takes the cheapest of those and applies them in place. A [`Launcher`] picks where they come from.
 //!
 //! ```no_run
 //! # fn main() -> Result<(), Box<dyn std::error::Error>> {
@@ -24,6 +24,7 @@ mod error;
 mod in_place;
 mod index;
 mod install;
+mod launcher;
 #[doc(hidden)]
 mod manifest;
 #[doc(hidden)]
@@ -36,6 +37,7 @@ pub use error::Error;
 pub use in_place::InPlaceSink;
 pub use index::{Index, Part, Patch};
 pub use install::{Install, InstallControl, InstallProgress, Installed};
+pub use launcher::{InvalidUrl, Launcher};
 pub use manifest::BuildId;
 pub use publish::{
     Build, Contents, FrameMap, Gatherer, Listing, OutwardLinks, Release, Report, Task, Titles,

@@ -26,6 +26,8 @@ pub struct Event {
     pub total_bytes: u64,
     /// Bytes proven, or received and waiting to be decoded.
     pub received_bytes: u64,
+    /// The name of the provider that a launcher's download has turned to, or else "".
+    pub provider: *const c_char,
 }
 
 /// The kinds of event. The numbers never change.
@@ -35,7 +37,8 @@ pub enum EventKind {
     Progress = 0,
     /// An edge turned the console away for `reason`, and may have asked it to wait `milliseconds`.
     Refused = 1,
-    /// Nothing has come for a few seconds. This holds until the next progress or refusal.
+    /// Nothing has come for a few seconds. This holds until the next progress or refusal. It has a `reason` only if a
+    /// mirror denies access.
     Waiting = 2,
     /// The token expires in `milliseconds`, so call `tidecast_download_renew_token`.
     TokenExpiring = 3,
@@ -45,12 +48,14 @@ pub enum EventKind {
     EdgeMisbehaved = 5,
     /// Channels now come by the route that `message` names: a repeater, or native multicast.
     Rerouted = 6,
+    /// A launcher's download now comes from where `message` says: a `provider`, or the mirror.
+    Supplier = 7,
 }
 
 /// An event, and the text that it points to.
 pub(crate) struct Happening {
     pub event: Event,
-    _message: CString,
+    _texts: [CString; 2],
 }
 
 impl Happening {
@@ -64,8 +69,10 @@ impl Happening {
             proven_bytes: 0,
             total_bytes: 0,
             received_bytes: 0,
+            provider: c"".as_ptr(),
         };
         let milliseconds = |time: Duration| time.as_millis().try_into().unwrap_or(u64::MAX);
+        let mut provider = CString::default();
         let message: CString;
         (event.kind, message) = match happened {
             receiver::Event::Progress(progress) => {
@@ -79,7 +86,18 @@ impl Happening {
                 event.milliseconds = retry_after.map_or(0, milliseconds);
                 (EventKind::Refused, reason.map_or_else(|| c_text("the edge is too busy"), c_text))
             }
-            receiver::Event::Waiting(why) => (EventKind::Waiting, c_text(why)),
+            receiver::Event::Waiting(why) => {
+                if why == receiver::Wait::Mirror(receiver::MirrorFault::Denied) {
+                    event.reason = Status::MirrorDenied;
+                }
+                (EventKind::Waiting, c_text(why))
+            }
+            receiver::Event::Supplier(supplier) => {
+                if let receiver::Supplier::Provider(name) = &supplier {
+                    provider = c_text(name);
+                }
+                (EventKind::Supplier, c_text(supplier))
+            }
             receiver::Event::TokenExpiring { left } => {
                 event.milliseconds = milliseconds(left);
                 (EventKind::TokenExpiring, c_text("the token is about to expire"))
@@ -90,7 +108,7 @@ impl Happening {
             // The rest are for the lab and audits.
             _ => return None,
         };
-        event.message = message.as_ptr();
-        Some(Self { event, _message: message })
+        (event.message, event.provider) = (message.as_ptr(), provider.as_ptr());
+        Some(Self { event, _texts: [message, provider] })
     }
 }

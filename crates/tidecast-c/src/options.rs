@@ -18,7 +18,7 @@ pub struct Options {
     pub size: usize,
     /// The title's name: 1 to 128 bytes, with no control characters.
     pub name: *const c_char,
-    /// This console's token.
+    /// This console's token. A launcher's download does not read it.
     pub token: *const c_char,
     /// The 32 bytes of the BLAKE3 hash that the title must have, or NULL to take the edge's word.
     pub expected_hash: *const u8,

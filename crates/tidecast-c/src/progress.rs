@@ -41,6 +41,8 @@ pub struct Progress {
     pub fraction: f64,
     /// For a folder, about how long the rest will take once it is not paused. It is negative while that can't be told.
     pub seconds_left: f64,
+    /// Of the bytes by unicast, those that came from a mirror.
+    pub mirror_bytes: u64,
 }
 
 /// What a download to a folder is doing. With several patches, it goes through these for each.
@@ -81,6 +83,7 @@ impl From<tidecast_receiver::Progress> for Progress {
             verified: 0,
             fraction: 0.0,
             seconds_left: -1.0,
+            mirror_bytes: progress.mirror_bytes,
         }
     }
 }

@@ -51,6 +51,10 @@ pub enum Status {
     NeedsBuild = 17,
     /// The build is not of the option `product`.
     UnexpectedProduct = 18,
+    /// The mirror can't be used as it was given, or nothing says which of its builds is the right one.
+    BadMirror = 19,
+    /// The mirror denies access, so call `tidecast_client_renew_mirror`. Only an event has this.
+    MirrorDenied = 20,
     /// The fleet refused, for a reason that has no status of its own, such as a full edge.
     Refused = 100,
     /// The token is malformed, or no key that the fleet trusts has signed it.

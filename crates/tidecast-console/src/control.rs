@@ -82,6 +82,7 @@ impl Control {
 
     /// Has the download go on from its fleet or its mirror, with all that it has. It stays where it is if it lacks the
     /// other, or if that is a mirror which may not name the build.
+    #[doc(hidden)]
     pub fn turn_to(&self, origin: Origin) {
         self.change(|wishes| wishes.origin = origin);
     }

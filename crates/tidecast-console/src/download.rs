@@ -433,6 +433,9 @@ impl Download {
             if self.is_repairing {
                 client.report_as_repair();
             }
+            if self.order.mirror.is_some() {
+                client.keep_allowance();
+            }
             if self.only_looks {
                 client.only_look();
             }

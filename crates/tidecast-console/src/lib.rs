@@ -62,14 +62,19 @@ pub use room::Room;
 pub use room::is_disk_full;
 #[doc(hidden)]
 pub use scratch::ROW_WRITERS;
+#[doc(hidden)]
+pub use scratch::temporary::private_scratch_folder;
 pub use scratch::temporary::scratch_folder;
 pub use scratch::{EachBatch, Need, Scratch, ScratchFile, SymbolCounts, Threads};
 pub use sink::{BlockReader, Sink, SinkError, SpanWriter, open_old_version};
 pub use tidecast_net::{Sockets, run_watchdog, use_watchdog};
 pub use tidecast_profile::{ConsoleProfile, EdgeAddress, InvalidProfile, LoadError};
 pub use tidecast_receiver::{
-    Event, MirrorFault, NoMulticast, PathEstimate, Progress, Route, TimeSpent, Tokens, Wait,
+    Event, MirrorFault, NoMulticast, PathEstimate, Progress, Route, Supplier, TimeSpent, Tokens,
+    Wait,
 };
+#[doc(hidden)]
+pub use tidecast_receiver::{Fallback, Way};
 pub use tidecast_wire::block_set::BlockSet;
 pub use tidecast_wire::code::{Coding, Generation, HashList, ProvenSpan, ReceivedRow, RowId};
 pub use tidecast_wire::ids::{Name, ObjectId};

@@ -13,7 +13,7 @@ use std::time::Duration;
 use rustix::time::{ClockId, clock_gettime};
 use tidecast_wire::time::Time;
 
-pub use kernel::{KernelSockets, has_route, run_watchdog, use_watchdog};
+pub use kernel::{KernelSockets, has_route, own_addresses, run_watchdog, use_watchdog};
 pub use socket::{Datagram, MulticastPath, Socket, SocketCounters};
 pub use tidecast_profile::{Attachment, Network};
 pub use tidecast_udp::{self as udp, Waker};

@@ -52,6 +52,8 @@ pub enum Event {
     /// What the fleet says of a build whose index states no product. An install acts on it.
     #[doc(hidden)]
     Lineage(Lineage),
+    /// A launcher's install now comes from here. Tokens and refusals are those of the last provider that was named.
+    Supplier(Supplier),
     /// An edge has offered the title to a console that has a mirror. A [`Fallback`](crate::Fallback) acts on it.
     #[doc(hidden)]
     Offered,
@@ -87,6 +89,47 @@ pub enum Event {
         /// When it ends.
         ends: Time,
     },
+}
+
+/// Where a launcher's install comes from.
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[non_exhaustive]
+pub enum Supplier {
+    /// The fleet of the provider with this name.
+    Provider(String),
+    /// The mirror, as the player is in no provider's network.
+    Mirror,
+    /// The mirror, as no edge of the provider can serve.
+    MirrorInOutage {
+        /// The most that the provider allows.
+        rate_bps: u64,
+    },
+    /// Nowhere. No edge can serve, and the provider's last word bars the mirror.
+    NoneInOutage(Refusal),
+}
+
+impl std::fmt::Display for Supplier {
+    fn fmt(&self, out: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        match self {
+            Self::Provider(name) => write!(out, "this comes from the provider {name:?}"),
+            Self::Mirror => {
+                write!(out, "this comes from the mirror, as no provider serves this network")
+            }
+            Self::MirrorInOutage { rate_bps } => {
+                let mbit = *rate_bps as f64 / 1e6;
+                write!(
+                    out,
+                    "no edge can serve, so this comes from the mirror at up to {mbit:.2} Mbit/s"
+                )
+            }
+            Self::NoneInOutage(reason) => {
+                write!(
+                    out,
+                    "no edge can serve, and the mirror is not used, as the provider last said that {reason}"
+                )
+            }
+        }
+    }
 }
 
 /// A way by which a title reaches a console.

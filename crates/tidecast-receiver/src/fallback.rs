@@ -182,7 +182,8 @@ impl Fallback {
         }
     }
 
-    fn note_life(&mut self) {
+    /// Takes in an answer of the fleet that says nothing of what the console may have.
+    pub fn note_life(&mut self) {
         if !matches!(self.state, State::Outside) {
             self.state = State::Served;
         }

@@ -39,7 +39,9 @@ pub use client::{Client, Config};
 pub use connections::{Call, Dialer, Need, Pace, Retries};
 pub use download::{DownloadState, LAST_REPORT_PATIENCE, Settings, WORTH_TELLING};
 pub use edge_fault::EdgeFault;
-pub use event::{Event, MirrorFault, NoMulticast, PathEstimate, Progress, Route, TimeSpent, Wait};
+pub use event::{
+    Event, MirrorFault, NoMulticast, PathEstimate, Progress, Route, Supplier, TimeSpent, Wait,
+};
 pub use fallback::{Fallback, Way};
 pub use https::{StreamCommand, StreamId};
 pub use outbox::{Command, Failure, Output};

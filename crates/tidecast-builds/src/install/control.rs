@@ -4,7 +4,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use tidecast_console::{Control, Download, Origin, Progress, Tokens};
+use tidecast_console::{Control, Download, Event, Origin, Progress, Tokens};
 
 use super::estimate::{Estimate, Limit, Load, Sample};
 use crate::update::{Labour, Replaced, Stage};
@@ -44,6 +44,10 @@ struct Shared {
     cap_bps: Option<u64>,
     priority: i32,
     origin: Origin,
+    /// Whether the player has moved, so that every download ends until the install has begun again.
+    is_redirected: bool,
+    /// Events of no download, which the application has yet to hear.
+    announced: Vec<Event>,
     present: Option<Control>,
     /// As it was when the last download ended, but for the stage.
     progress: InstallProgress,
@@ -92,11 +96,13 @@ impl InstallControl {
     }
 
     /// See [`Control::turn_to`]. It holds for the later downloads too.
+    #[doc(hidden)]
     pub fn turn_to(&self, origin: Origin) {
         self.change(|shared| shared.origin = origin);
     }
 
-    /// See [`Control::renew_token`].
+    /// See [`Control::renew_token`]. A launcher's install may change its provider at any moment, so give that
+    /// [its tokens](crate::Launcher::renew_token) by name.
     pub fn renew_token(&self, token: impl Into<String>) {
         let (shared, token) = (self.shared(), token.into());
         shared.tokens.renew(&token);
@@ -141,6 +147,38 @@ impl InstallControl {
     /// player's settings. A [full check](crate::Install::checking_fully) would replace them.
     pub fn left(&self) -> Vec<String> {
         self.shared().left.clone()
+    }
+
+    pub(super) fn redirect(&self) {
+        self.change(|shared| shared.is_redirected = true);
+    }
+
+    /// Whether that alone has cancelled its downloads.
+    pub(super) fn is_redirected(&self) -> bool {
+        let shared = self.shared();
+        shared.is_redirected && !shared.is_cancelled && !tidecast_threads::halt::is_on()
+    }
+
+    pub(super) fn begin_again(&self) {
+        self.change(|shared| (shared.is_redirected, shared.origin) = (false, Origin::Fleet));
+    }
+
+    /// Forgets the last provider's tokens, which the next must never see.
+    pub(super) fn replace_tokens(&self, token: &str) {
+        self.shared().tokens = Tokens::new(token);
+    }
+
+    /// A copy of its tokens, for a download that it does not steer.
+    pub(super) fn tokens(&self) -> Tokens {
+        self.shared().tokens.for_another_title()
+    }
+
+    pub(super) fn announce(&self, event: Event) {
+        self.shared().announced.push(event);
+    }
+
+    pub(super) fn take_announced(&self) -> Vec<Event> {
+        std::mem::take(&mut self.shared().announced)
     }
 
     /// Says that the install has succeeded.
@@ -232,7 +270,7 @@ impl InstallControl {
         download.set_cap(shared.cap_bps);
         download.set_priority(shared.priority);
         download.turn_to(shared.origin);
-        match (shared.is_cancelled, shared.is_paused) {
+        match (shared.is_cancelled || shared.is_redirected, shared.is_paused) {
             (true, _) => download.cancel(),
             (false, true) => download.pause(),
             (false, false) => download.resume(),

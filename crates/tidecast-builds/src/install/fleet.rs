@@ -19,6 +19,7 @@ use tidecast_wire::product::{Lineage, Product};
 use super::control::InstallControl;
 use super::ranges::RangeSink;
 use super::unpacking::UnpackingSink;
+use super::watch::{Need, Watch};
 use crate::disk::Folder;
 use crate::error::{Error, Result, cant, require};
 use crate::index::{Index, Part};
@@ -48,6 +49,8 @@ pub struct Fleet<'a> {
     /// Whether that build is wanted only as what a branch names.
     pub follows_branch: bool,
     pub arriving: Option<Arriving>,
+    /// It has one while it has both a provider and a mirror.
+    pub watch: Option<Watch>,
 }
 
 pub struct Arriving {
@@ -78,15 +81,6 @@ trait Job<S>: FnOnce(Download, &mut dyn FnMut(Event)) -> Outcome<S> + Send + 'st
 impl<S, F: FnOnce(Download, &mut dyn FnMut(Event)) -> Outcome<S> + Send + 'static> Job<S> for F {}
 type Outcome<S> = std::result::Result<S, console::Error>;
 
-#[derive(Clone, Copy, PartialEq)]
-enum Need {
-    Essential,
-    /// A patch of the wanted build. It shares the full title's release and tokens, so it waits for those.
-    Own,
-    /// A part of another build, which this console may never be given.
-    Foreign,
-}
-
 impl Fleet<'_> {
     /// The wanted build's index, and any product that the fleet has given that build.
     pub fn fetch_index(&mut self) -> Result<(Index, Option<Product>)> {
@@ -109,6 +103,11 @@ impl Fleet<'_> {
                 }
             }
         }
+    }
+
+    /// Ends its download, and forgets which build its last supplier named.
+    pub fn end_leg(&mut self) {
+        (self.arriving, self.full, self.follows_branch) = (None, None, false);
     }
 
     /// Does nothing for a while that grows with the `repeats` so far, unless the install is cancelled.
@@ -156,6 +155,7 @@ impl Fleet<'_> {
         need: Need,
         job: impl Job<S>,
     ) -> Result<Transfer<S>> {
+        let download = self.watch.iter().fold(download, |download, it| it.attach(download, need));
         let download = self.control.steer(download, need != Need::Foreign);
         let ((tell, events), control) = (mpsc::channel(), download.control());
         let run = move || job(download, &mut |event| _ = tell.send(event));
@@ -328,6 +328,7 @@ impl<S> Transfer<S> {
     /// Passes events on, after waiting up to `patience` for the first. Returns the sink at the end.
     fn poll(&mut self, mut patience: Duration, tell: &mut dyn FnMut(Event)) -> Result<Option<S>> {
         while self.thread.is_some() {
+            self.install.take_announced().into_iter().for_each(&mut *tell);
             match self.events.recv_timeout(std::mem::take(&mut patience)) {
                 Ok(Event::Refused { reason: Some(Refusal::UnknownTitle), .. })
                     if self.need != Need::Essential =>
@@ -351,6 +352,7 @@ impl<S> Transfer<S> {
                     return Err(console::Error::Refused(Refusal::Replaced).into());
                 }
                 Ok(Event::Release { .. }) if self.need == Need::Foreign || self.follows_branch => {}
+                Ok(Event::Offered) => {}
                 Ok(Event::Lineage(lineage)) => self.lineage = Some(lineage),
                 Ok(event) => tell(event),
                 Err(RecvTimeoutError::Timeout) => break,

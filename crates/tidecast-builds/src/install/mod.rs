@@ -3,8 +3,11 @@
 mod control;
 mod estimate;
 mod fleet;
+mod guide;
+mod legs;
 mod ranges;
 mod unpacking;
+mod watch;
 
 use std::path::{Path, PathBuf};
 use std::time::Instant;
@@ -20,12 +23,15 @@ use tidecast_wire::product::Product;
 use crate::disk::{Disk, Folder};
 use crate::error::{Result, cant};
 use crate::index::Index;
+use crate::launcher::Launcher;
 use crate::manifest::BuildId;
 use crate::update::{Outcome, Plan, Request, Source, inquire, preload, update};
 
 /// Installs, updates or repairs one folder.
 pub struct Install {
     order: Order,
+    /// It has one unless it has only one place to go.
+    launcher: Option<Launcher>,
     sockets: &'static dyn Sockets,
     line: Line,
     control: InstallControl,
@@ -52,6 +58,15 @@ pub struct Installed {
     pub download: Progress,
 }
 
+impl Launcher {
+    /// An install, not yet started, of a build or a branch.
+    pub fn install(&self, name: Name) -> Install {
+        let (profile, token, mirror, is_pinned, part) = Default::default();
+        let order = Order { profile, token, name, multicast: true, mirror, is_pinned, part };
+        Install { launcher: Some(self.clone()), ..Install::of(order) }
+    }
+}
+
 impl Install {
     /// An install, not yet started, of the build or branch that `options` names.
     pub fn new(options: Options) -> Self {
@@ -69,6 +84,7 @@ impl Install {
         control.renew_token(&order.token);
         Self {
             order,
+            launcher: None,
             sockets: &KernelSockets,
             line: Line::of_process(),
             control,
@@ -80,9 +96,18 @@ impl Install {
         }
     }
 
-    /// Gives it a mirror beside its fleet, to which it can be [turned](InstallControl::turn_to).
+    /// Gives it a mirror beside its fleet, which it uses as a [`Launcher`]'s install would.
     pub fn with_mirror(mut self, mirror: Mirror) -> Self {
-        self.order.mirror = Some(mirror);
+        let launcher = self.launcher.take().unwrap_or_default().with_mirror(mirror);
+        if let Some(profile) = self.order.profile.clone() {
+            launcher.add_provider(legs::UNNAMED, profile, &self.order.token);
+        }
+        Self { launcher: Some(launcher), ..self }
+    }
+
+    /// Joins no channel.
+    pub fn unicast_only(mut self) -> Self {
+        self.order.multicast = false;
         self
     }
 
@@ -134,7 +159,7 @@ impl Install {
 
     /// Fetches only the build's index, which has its size and those of its patches.
     pub fn look_up(self, events: &mut dyn FnMut(Event)) -> Result<Index> {
-        Ok(self.fleet(events).fetch_index()?.0)
+        self.with_fleet(events, |fleet| Ok(fleet.fetch_index()?.0))
     }
 
     /// Makes `folder` the build, and tells `events` on this thread what its downloads do meanwhile.
@@ -199,41 +224,47 @@ impl Install {
         let folder = &std::path::absolute(folder).map_err(cant("find", folder.display()))?;
         let (expected_product, replace) = (self.expected_product.clone(), self.replace);
         let checks_fully = self.checks_fully;
-        let (expected, mut fleet) = (self.expected, self.fleet(events));
-        let (mut given_up, mut repeats) = (None, 0);
-        loop {
-            let (index, given) = fleet.fetch_index()?;
-            if let Some(expected) = expected.filter(|expected| *expected != index.build) {
-                let (expected, offered) = (ObjectId(expected.0), ObjectId(index.build.0));
-                return Err(Error::UnexpectedHash { expected, offered }.into());
+        let (expected, mut given_up, mut repeats) = (self.expected, None, 0);
+        self.with_fleet(events, |fleet| {
+            loop {
+                let (index, given) = fleet.fetch_index()?;
+                if let Some(expected) = expected.filter(|expected| *expected != index.build) {
+                    let (expected, offered) = (ObjectId(expected.0), ObjectId(index.build.0));
+                    return Err(Error::UnexpectedHash { expected, offered }.into());
+                }
+                let name = &fleet.order.name;
+                let request = Request {
+                    branch: (name.whole() != index.full.owner.as_str()).then(|| name.clone()),
+                    replace,
+                    product: agree(index.product.clone().or(given), expected_product.clone())?,
+                    vouches_for_folder: expected_product.is_some(),
+                    checks_fully,
+                };
+                // Edges may disagree about a branch for a moment, and a crowd must not spin meanwhile.
+                repeats = if given_up == Some(index.build) { repeats + 1 } else { 0 };
+                fleet.rest(repeats)?;
+                fleet.watch.iter().for_each(|watch| watch.note_build(index.full.owner.clone()));
+                fleet.full = Some(index.full.clone());
+                fleet.control.note_size(index.size);
+                fleet.outwaits_expiry = true;
+                fleet.follows_branch = request.branch.is_some();
+                match work(folder, fleet, &index, request) {
+                    Err(error) if fleet.follows_branch && fleet::has_moved(&error) => fleet.stop(),
+                    outcome => return Ok((index, outcome?)),
+                }
+                (fleet.follows_branch, given_up) = (false, Some(index.build));
             }
-            let name = &fleet.order.name;
-            let request = Request {
-                branch: (name.whole() != index.full.owner.as_str()).then(|| name.clone()),
-                replace,
-                product: agree(index.product.clone().or(given), expected_product.clone())?,
-                vouches_for_folder: expected_product.is_some(),
-                checks_fully,
-            };
-            // Edges may disagree about a branch for a moment, and a crowd must not spin meanwhile.
-            repeats = if given_up == Some(index.build) { repeats + 1 } else { 0 };
-            fleet.rest(repeats)?;
-            fleet.full = Some(index.full.clone());
-            fleet.control.note_size(index.size);
-            fleet.outwaits_expiry = true;
-            fleet.follows_branch = request.branch.is_some();
-            match work(folder, &mut fleet, &index, request) {
-                Err(error) if fleet.follows_branch && fleet::has_moved(&error) => fleet.stop(),
-                outcome => return Ok((index, outcome?)),
-            }
-            (fleet.follows_branch, given_up) = (false, Some(index.build));
-        }
+        })
     }
 
-    fn fleet(self, events: &mut dyn FnMut(Event)) -> Fleet<'_> {
-        let Self { order, sockets, line, control, outwaits_expiry, .. } = self;
+    fn with_fleet<T>(
+        self,
+        events: &mut dyn FnMut(Event),
+        mut work: impl FnMut(&mut Fleet) -> Result<T>,
+    ) -> Result<T> {
+        let Self { order, launcher, sockets, line, control, outwaits_expiry, .. } = self;
         let folder = PathBuf::new();
-        Fleet {
+        let mut fleet = Fleet {
             order,
             sockets,
             line,
@@ -245,6 +276,11 @@ impl Install {
             full: None,
             follows_branch: false,
             arriving: None,
+            watch: None,
+        };
+        match launcher {
+            Some(launcher) => legs::travel(&launcher, &mut fleet, work),
+            None => work(&mut fleet),
         }
     }
 }

@@ -3,16 +3,22 @@
 use std::ffi::c_char;
 use std::mem::MaybeUninit;
 
-use tidecast_console::{ConsoleProfile, Line};
+use tidecast_builds::Launcher;
+use tidecast_console::{ConsoleProfile, Line, Mirror};
 
 use crate::arguments::{create, required};
 use crate::options::{cap, read_profile};
 use crate::status::{Status, free, guard};
 
-/// A fleet's profile and the console's line to it. A client's downloads take turns on that line.
+/// A fleet's profile, or a launcher's providers and mirror, and the console's line. A client's downloads take turns on that line.
 pub struct Client {
-    pub(crate) profile: ConsoleProfile,
+    pub(crate) suppliers: Suppliers,
     pub(crate) line: Line,
+}
+
+pub(crate) enum Suppliers {
+    Fleet(ConsoleProfile),
+    Launcher(Launcher, Option<Mirror>),
 }
 
 /// Makes a client from the `length` bytes of a profile, which need not end in a zero byte. It opens
@@ -26,7 +32,7 @@ pub unsafe extern "C" fn tidecast_client_new(
     let make = || {
         // SAFETY: the header's rules.
         let profile = unsafe { read_profile(profile, length) }?;
-        Ok(Client { profile, line: Line::new() })
+        Ok(Client { suppliers: Suppliers::Fleet(profile), line: Line::new() })
     };
     guard(|| create(client, "client", make))
 }

@@ -93,7 +93,8 @@ pub unsafe extern "C" fn tidecast_download_want(
 }
 
 /// Replaces the token, without interrupting the download. Call it before the old one expires, or
-/// within 30 seconds of its refusal. A download that has begun outwaits a mere expiry.
+/// within 30 seconds of its refusal. A download that has begun outwaits a mere expiry. For a
+/// launcher's download, call `tidecast_client_renew_token`.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn tidecast_download_renew_token(
     download: Option<&Download>,

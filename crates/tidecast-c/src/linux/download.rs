@@ -8,12 +8,12 @@ use std::sync::{Mutex, PoisonError};
 use tidecast_builds::{BuildId, InPlaceSink, Install, InstallControl};
 use tidecast_console::{self as console, Control, Sink};
 
-use super::client::Client;
+use super::client::{Client, Suppliers};
 use super::file::{File, failure};
 use super::storage::{OwnStorage, Storage};
 use super::threads::Threads;
 use super::{optional_path, reserve};
-use crate::arguments::{create, read_struct, required, size, text, write_struct};
+use crate::arguments::{create, invalid, read_struct, required, size, text, write_struct};
 use crate::event::{Event, Happening};
 use crate::options::Options;
 use crate::status::{Result, Status, free, guard};
@@ -22,7 +22,8 @@ use crate::title::Title;
 /// One attempt to download a title. It runs once, and a new one resumes from what is stored.
 pub struct Download {
     /// Only the call that runs it tells which of the two it is, so both are steered.
-    waiting: Mutex<Option<(console::Download, Install)>>,
+    waiting: Mutex<Option<(Option<console::Download>, Install)>>,
+    is_a_launchers: bool,
     pub(crate) control: Control,
     pub(crate) install: InstallControl,
     pub(crate) is_install: AtomicBool,
@@ -45,17 +46,23 @@ pub unsafe extern "C" fn tidecast_download_new(
         let has_room_for_channels = super::memory::fit(client.line.extra_memory() as u64)?;
         reserve::set_aside();
         let multicast = options.unicast_only == 0 && has_room_for_channels;
-        let wanted = console::Options {
-            profile: client.profile.clone(),
-            token: text(options.token, "token")?.to_owned(),
-            name: options.name()?,
-            multicast,
+        let (download, mut install) = match &client.suppliers {
+            Suppliers::Fleet(profile) => {
+                let (profile, token) = (profile.clone(), text(options.token, "token")?.to_owned());
+                let wanted = console::Options { profile, token, name: options.name()?, multicast };
+                (
+                    Some(file_download(wanted.clone(), &options)?.on_line(&client.line)),
+                    Install::new(wanted),
+                )
+            }
+            Suppliers::Launcher(launcher, _) => (None, launcher.install(options.name()?)),
         };
-        let mut install = Install::new(wanted.clone()).on_line(&client.line);
-        let mut download = console::Download::new(wanted).on_line(&client.line);
+        install = install.on_line(&client.line);
+        if !multicast {
+            install = install.unicast_only();
+        }
         if let Some(hash) = options.expected_hash() {
-            (download, install) =
-                (download.expect_hash(hash), install.expect_build(BuildId(hash.0)));
+            install = install.expect_build(BuildId(hash.0));
         }
         if let Some(product) = options.product()? {
             install = install.expect_product(product);
@@ -66,23 +73,37 @@ pub unsafe extern "C" fn tidecast_download_new(
         if options.full_check != 0 {
             install = install.checking_fully();
         }
-        if let Some(path) = optional_path(options.old_version) {
-            let unusable =
-                |why| Status::Storage.because(format!("can't reuse {}: {why}", path.display()));
-            download = download.reusing(console::open_old_version(&path).map_err(unusable)?);
-        }
-        let (control, listener) = (download.control(), Listener(options.on_event, options.context));
+        let control = download.as_ref().map(console::Download::control).unwrap_or_default();
+        let (listener, is_a_launchers) =
+            (Listener(options.on_event, options.context), download.is_none());
         Ok(Download {
             control,
             install: install.control(),
             is_install: false.into(),
             is_verified: false.into(),
             waiting: Mutex::new(Some((download, install))),
+            is_a_launchers,
             listener,
-            _threads: Threads::for_download(multicast),
+            _threads: Threads::for_download(multicast, is_a_launchers),
         })
     };
     guard(|| create(download, "download", make))
+}
+
+unsafe fn file_download(wanted: console::Options, options: &Options) -> Result<console::Download> {
+    let mut download = console::Download::new(wanted);
+    // SAFETY: the header's rules.
+    let (hash, old_version) =
+        unsafe { (options.expected_hash(), optional_path(options.old_version)) };
+    if let Some(hash) = hash {
+        download = download.expect_hash(hash);
+    }
+    if let Some(path) = old_version {
+        let unusable =
+            |why| Status::Storage.because(format!("can't reuse {}: {why}", path.display()));
+        download = download.reusing(console::open_old_version(&path).map_err(unusable)?);
+    }
+    Ok(download)
 }
 
 /// Downloads to a file, and returns once the whole title is proven and at the file's path. It keeps
@@ -153,7 +174,10 @@ unsafe fn run(
         // SAFETY: the header's rules.
         unsafe { size(title, "title") }?;
     }
-    let (download, _) = handle.start()?;
+    if handle.is_a_launchers {
+        return Err(invalid("download", "is a launcher's, which installs only folders"));
+    }
+    let download = handle.start()?.0.expect("any other has one");
     let events = &mut |event| handle.listener.tell(event);
     let layout = reserve::guarding(|| match sink {
         Some(sink) => Ok(download.run(sink, events)?.layout),
@@ -164,7 +188,7 @@ unsafe fn run(
 }
 
 impl Download {
-    pub(super) fn start(&self) -> Result<(console::Download, Install)> {
+    pub(super) fn start(&self) -> Result<(Option<console::Download>, Install)> {
         let waiting = self.waiting.lock().unwrap_or_else(PoisonError::into_inner).take();
         waiting.ok_or_else(|| Status::InUse.because("a download runs only once"))
     }

@@ -6,6 +6,7 @@ pub(crate) mod crypto_heap;
 mod download;
 mod file;
 mod folder;
+mod launcher;
 mod memory;
 mod paused;
 mod plan;
@@ -38,7 +39,8 @@ impl From<Error> for Failure {
             Error::UnexpectedHash { .. } => Status::UnexpectedHash,
             Error::Sink(SinkError::DiskFull { .. }) => Status::DiskFull,
             Error::Sink(SinkError::Io(cause)) => Status::of_storage(cause),
-            Error::Untrusted(_) | Error::Mirror(_) => Status::Untrusted,
+            Error::Untrusted(_) => Status::Untrusted,
+            Error::Mirror(_) => Status::BadMirror,
             Error::Incompatible => Status::Incompatible,
             Error::Network(cause) if cause.kind() == ErrorKind::OutOfMemory => Status::NoMemory,
             Error::Network(_) => Status::Network,

@@ -8,6 +8,8 @@ use tidecast_threads::{Stack, Standby};
 /// Even a download that waits for its turn has one for the network, and one for its storage. An install runs it
 /// on a third, and checkpoints its file on a fourth.
 const OWN: usize = 4;
+/// A launcher's install is steered from another, and checks its fleet from one more in an outage.
+const OF_LAUNCHER: usize = 2;
 /// The downloads take turns, so they share the rest. These read a file back, report, look up a name or use HTTPS.
 static FOR_ANY: Shared = Shared::of(Stack::Usual, 4);
 /// Four decode, and two spool packets.
@@ -27,8 +29,9 @@ struct Shared {
 }
 
 impl Threads {
-    pub fn for_download(uses_channels: bool) -> Self {
-        let mut all = vec![Standby::new(Stack::Usual, OWN, warm_up).into(), FOR_ANY.share()];
+    pub fn for_download(uses_channels: bool, is_a_launchers: bool) -> Self {
+        let own = OWN + if is_a_launchers { OF_LAUNCHER } else { 0 };
+        let mut all = vec![Standby::new(Stack::Usual, own, warm_up).into(), FOR_ANY.share()];
         if uses_channels {
             all.extend([FOR_CHANNELS.share(), FOR_ROWS.share()]);
         }

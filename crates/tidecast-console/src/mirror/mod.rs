@@ -103,15 +103,19 @@ impl Mirror {
         Ok(())
     }
 
-    /// Its connections' pool, for the application's other requests to its platform.
-    #[doc(hidden)]
-    pub fn client(&self) -> Result<Arc<Client>, MirrorError> {
+    fn client(&self) -> Result<Arc<Client>, MirrorError> {
         let mut shared = lock(&self.shared);
         let client = match shared.client.take() {
             Some(client) => client,
             None => Client::new(shared.authorities.clone()).map_err(invalid)?.into(),
         };
         Ok(shared.client.insert(client).clone())
+    }
+
+    /// For a launcher's other requests to its platform.
+    #[doc(hidden)]
+    pub fn authorities(&self) -> Authorities {
+        lock(&self.shared).authorities.clone()
     }
 
     /// Fails unless the mirror may be asked what a name stands for.

@@ -21,6 +21,11 @@ pub fn scratch_folder() -> PathBuf {
     Path::new(&parent).join(format!("tidecast-{}", geteuid().as_raw()))
 }
 
+/// Makes that folder, and fails unless it is this user's alone.
+pub fn private_scratch_folder() -> io::Result<PathBuf> {
+    make_private(&scratch_folder()).map(|()| scratch_folder())
+}
+
 /// Opens the object's file.
 pub fn open(layout: &Layout) -> io::Result<ScratchFile> {
     make_private(&scratch_folder())?;

@@ -3,7 +3,7 @@
 use std::net::{IpAddr, SocketAddr, UdpSocket};
 use std::{fs, io};
 
-use nix::ifaddrs::getifaddrs;
+use nix::ifaddrs::{InterfaceAddress, getifaddrs};
 use nix::net::if_::{if_indextoname, if_nametoindex};
 
 use super::{router, wildcard};
@@ -15,13 +15,25 @@ pub(super) fn toward(host: IpAddr) -> Option<String> {
         return if_indextoname(index).ok()?.into_string().ok();
     }
     let own = own_address_toward(host)?;
-    let found = getifaddrs().ok()?.find(|entry| {
-        let v4 = entry.address.and_then(|address| Some(address.as_sockaddr_in()?.ip().into()));
-        let v6 = entry.address.and_then(|address| Some(address.as_sockaddr_in6()?.ip().into()));
-        v4.or(v6) == Some(own)
-    })?;
+    let found = getifaddrs().ok()?.find(|entry| address_of(entry) == Some(own))?;
     // An IPv4 address may carry a label, as in `eth0:1`.
     found.interface_name.split(':').next().map(str::to_owned)
+}
+
+/// The addresses of this machine's interfaces, in order.
+pub fn own_addresses() -> Vec<IpAddr> {
+    let mut all =
+        Vec::from_iter(getifaddrs().into_iter().flatten().filter_map(|it| address_of(&it)));
+    all.sort();
+    all
+}
+
+fn address_of(entry: &InterfaceAddress) -> Option<IpAddr> {
+    let address = entry.address?;
+    address
+        .as_sockaddr_in()
+        .map(|it| it.ip().into())
+        .or(address.as_sockaddr_in6().map(|it| it.ip().into()))
 }
 
 /// Whether this machine has a route to `host`. It sends nothing.

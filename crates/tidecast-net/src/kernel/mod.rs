@@ -16,7 +16,7 @@ use tidecast_udp::{Inlet, Reader, Sending, Waker, options};
 use tidecast_wire::time::Time;
 
 use self::groups::Groups;
-pub use self::interface::has_route;
+pub use self::interface::{has_route, own_addresses};
 use self::outlet::Outlet;
 use self::reply_addresses::ReplyAddresses;
 pub use self::watchdog::{run_watchdog, use_watchdog};

@@ -9,11 +9,12 @@ use tidecast_builds::{
     self as builds, BuildId, InPlaceSink, Install, InstallControl, InstallProgress, Plan, Replaced,
 };
 use tidecast_console::{
-    Control, Download, Error, Event, FileSink, Mirror, MirrorError, ObjectId, Options, Progress,
-    SinkError, Summary, open_old_version,
+    Control, Download, Error, Event, FileSink, MirrorError, ObjectId, Progress, SinkError, Summary,
+    open_old_version,
 };
 
 use super::Get;
+use super::suppliers::Suppliers;
 use super::unless_build::UnlessBuild;
 
 #[derive(Clone, Copy, PartialEq)]
@@ -71,20 +72,16 @@ pub struct Got {
 }
 
 impl Job {
-    /// With no options, it must install from the mirror.
-    pub fn new(
-        way: Way,
-        (options, mirror): (Option<Options>, Option<Mirror>),
-        get: &Get,
-    ) -> Result<Self> {
+    pub fn new(way: Way, suppliers: &Suppliers, get: &Get) -> Result<Self> {
+        let options = || suppliers.options(get.name.clone(), !get.unicast_only);
         let sockets = &tidecast_fabric::FabricSockets;
         if matches!(way, Way::Folder | Way::Preload | Way::Plan) {
-            let mut install = match (options, mirror) {
-                (Some(options), None) => Install::new(options),
-                (Some(options), Some(mirror)) => Install::new(options).with_mirror(mirror),
-                (None, mirror) => {
-                    Install::from_mirror(mirror.expect("clap demands it"), get.name.clone())
+            let mut install = match suppliers.launcher()? {
+                Some(launcher) if get.unicast_only => {
+                    launcher.install(get.name.clone()).unicast_only()
                 }
+                Some(launcher) => launcher.install(get.name.clone()),
+                None => Install::new(options()?),
             };
             install = install.with_sockets(sockets);
             if let Some(hash) = get.expect_hash {
@@ -104,8 +101,7 @@ impl Job {
             }
             return Ok(Self::Install(way, install.into()));
         }
-        let options = options.expect("only a fleet has single files");
-        let mut download = Download::new(options).with_sockets(sockets);
+        let mut download = Download::new(options()?).with_sockets(sockets);
         if let Some(hash) = get.expect_hash {
             download = download.expect_hash(hash);
         }

@@ -3,6 +3,7 @@
 mod job;
 mod mirror;
 mod plan;
+mod suppliers;
 mod unless_build;
 
 use std::os::unix::ffi::OsStrExt;
@@ -15,20 +16,16 @@ use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use indicatif::{BinaryBytes, DecimalBytes, HumanDuration};
 use tidecast_builds::Stage;
-use tidecast_console::{Event, Name, Options, Progress, Refusal, Wait, no_thread};
-use tidecast_edge::admin::Client;
-use tidecast_net::Network;
+use tidecast_console::{Event, Name, Progress, Refusal, Supplier, Wait, no_thread};
 use tidecast_trust::units::{Rate, Size, Span};
-use tidecast_trust::{ConsoleProfile, FleetDir};
-use tidecast_wire::ids::{ConsoleId, ObjectId};
+use tidecast_wire::ids::ObjectId;
 
 use self::job::{Handle, Job, News, Outcome, View, Way};
-use self::mirror::{FollowedMirror, MirrorOptions};
+use self::suppliers::{SupplierOptions, Suppliers};
 use crate::interrupt::Interrupt;
 use crate::logging::LogOptions;
 use crate::meter::Meter;
 use crate::output::{counted, note};
-use crate::token_file::TokenFile;
 use crate::{memory, say};
 
 const TICK: Duration = Duration::from_millis(100);
@@ -36,8 +33,6 @@ const TICK: Duration = Duration::from_millis(100);
 const UNKNOWN_TITLE_GRACE: Duration = Duration::from_secs(2);
 /// A download that is given up may take this long to save what it has, before the user is told of that.
 const LAST_WRITES: Duration = Duration::from_secs(3);
-/// Long enough for the largest object on the slowest line.
-const OWN_TOKEN_LIFE: Duration = Duration::from_secs(7 * 24 * 3600);
 
 #[derive(Args)]
 pub struct Get {
@@ -71,30 +66,12 @@ pub struct Get {
     /// Only say what installing or updating the folder would take, and change nothing
     #[arg(long, conflicts_with_all = ["in_place", "reuse", "preload"])]
     dry_run: bool,
-    /// Get it as its publisher, even before its release. A studio's or a named admin's folder always does
-    #[arg(long, conflicts_with_all = ["token_file", "console"])]
-    early: bool,
-    /// The fleet's folder, from which to take the profile and issue a token
-    #[arg(long, value_name = "DIR", required_unless_present_any = ["profile", "mirror"])]
-    fleet: Option<PathBuf>,
-    /// A console.toml, for a machine that doesn't have the fleet's folder
-    #[arg(long, value_name = "FILE", conflicts_with = "fleet", requires = "token_file")]
-    profile: Option<PathBuf>,
-    /// A file that holds a token. Write a new token to it at any time to renew the old one
-    #[arg(long, value_name = "FILE")]
-    token_file: Option<PathBuf>,
-    /// The identity to download as, when the token comes from --fleet. The default is a new one
-    #[arg(long, value_name = "CONSOLE_ID", conflicts_with = "token_file")]
-    console: Option<ConsoleId>,
     /// The most to take from the line, multicast included, such as 50Mbit
     #[arg(long, value_name = "RATE")]
     max_rate: Option<Rate>,
     /// More memory for coded rows, such as 1GB. It spares the disk, and a crash loses what is in it
     #[arg(long, value_name = "SIZE")]
     extra_memory: Option<Size>,
-    /// The interface on which to join channels [default: the one that leads to the edges]
-    #[arg(long)]
-    interface: Option<String>,
     /// Join no channel
     #[arg(long)]
     unicast_only: bool,
@@ -107,7 +84,7 @@ pub struct Get {
     #[command(flatten)]
     log: LogOptions,
     #[command(flatten)]
-    mirror: MirrorOptions,
+    suppliers: SupplierOptions,
 }
 
 impl Get {
@@ -125,25 +102,29 @@ impl Get {
             );
         }
         self.log.start()?;
-        let (mut tokens, mut mirror) = (self.tokens()?, self.mirror.open()?);
+        let mut suppliers = self.suppliers.open()?;
+        ensure!(
+            !suppliers.has_choice() || !self.in_place && self.reuse.is_none(),
+            "--in-place and --reuse need a single provider, and no address"
+        );
         // A title has no audience before its release.
-        self.unicast_only |= matches!(tokens, Tokens::Passes(..));
+        self.unicast_only |= suppliers.has_passes();
         // To leave while a file is being written in place would leave it as neither version.
         let interrupt = if self.in_place { Interrupt::catch_all() } else { Interrupt::catch() }?;
         let is_folder = self.output.is_dir() || self.output.as_os_str().as_bytes().ends_with(b"/");
         let mut way = match (is_folder, self.in_place) {
             _ if self.preload => Way::Preload,
             _ if self.dry_run => Way::Plan,
-            _ if self.product.is_some() || !self.has_fleet() => Way::Folder,
+            _ if self.product.is_some() || suppliers.has_choice() => Way::Folder,
             (true, _) => Way::Folder,
             (false, true) => Way::InPlace,
             (false, false) => Way::FileUnlessBuild,
         };
         let (got, took) = loop {
-            match self.try_by(way, &interrupt, (&mut tokens, &mut mirror))? {
+            match self.try_by(way, &interrupt, &mut suppliers)? {
                 (Outcome::Got(got), took) => break (got, took),
                 (Outcome::Planned(plan), _) => return Ok(say!("{}", plan::describe(&plan))?),
-                (Outcome::Instead(_), _) if !self.has_fleet() => {
+                (Outcome::Instead(_), _) if !suppliers.has_provider() => {
                     bail!("what the mirror has as {:?} is no build", self.name.as_str())
                 }
                 (Outcome::Instead(_), _) if self.product.is_some() => {
@@ -161,7 +142,7 @@ impl Get {
                 (false, false) => "updated",
             },
             took,
-            self.describe_origins(&got.progress),
+            describe_origins(&got.progress),
         );
         say!("{}  {}", got.hash, self.output.display())?;
         tidecast_console::flush_reports();
@@ -172,19 +153,17 @@ impl Get {
         &self,
         way: Way,
         interrupt: &Interrupt,
-        (tokens, mirror): (&mut Tokens, &mut Option<FollowedMirror>),
+        suppliers: &mut Suppliers,
     ) -> Result<(Outcome, Duration)> {
-        let options = self.has_fleet().then(|| self.options(tokens.token()?)).transpose()?;
-        let job = Job::new(way, (options, mirror.as_ref().map(|it| it.mirror.clone())), self)?;
+        let job = Job::new(way, suppliers, self)?;
         let control = job.handle(self.max_rate.map(|rate| rate.0));
         let (tell, news) = mpsc::channel();
         let output = self.output.clone();
         let run = move || drop(tell.send(News::Ended(job.run(&output, &tell))));
         thread::Builder::new().spawn(run).map_err(no_thread)?;
         let mut started = None;
-        let outcome = self
-            .watch(&control, (&news, &mut started), interrupt, (tokens, mirror))
-            .inspect_err(|_| {
+        let outcome =
+            self.watch(&control, (&news, &mut started), interrupt, suppliers).inspect_err(|_| {
                 control.cancel();
                 await_end(&news, started.is_some());
             });
@@ -201,72 +180,25 @@ impl Get {
         })
     }
 
-    fn describe_origins(&self, progress: &Progress) -> String {
-        let Progress { multicast_bytes, unicast_bytes, mirror_bytes, .. } = *progress;
-        let [multicast, unicast, mirror] =
-            [multicast_bytes, unicast_bytes - mirror_bytes, mirror_bytes].map(DecimalBytes);
-        match (self.has_fleet(), mirror_bytes) {
-            (false, _) => format!("{mirror} came from the mirror"),
-            (true, 0) => format!("{multicast} came by multicast and {unicast} by unicast"),
-            (true, _) => format!(
-                "{multicast} came by multicast, {unicast} by unicast and {mirror} from the mirror"
-            ),
-        }
-    }
-
-    fn has_fleet(&self) -> bool {
-        self.fleet.is_some() || self.profile.is_some()
-    }
-
-    fn fleet(&self) -> Result<FleetDir> {
-        Ok(FleetDir::open(self.fleet.as_ref().expect("clap demands one or the other"))?)
-    }
-
-    fn tokens(&self) -> Result<Tokens> {
-        Ok(match &self.token_file {
-            _ if !self.has_fleet() => Tokens::Unneeded,
-            Some(path) => Tokens::File(TokenFile::open(path)?),
-            None if self.early || !self.fleet()?.has_token_key() => {
-                Tokens::Passes(Client::new(&self.fleet()?)?.into(), rand::random())
-            }
-            None => Tokens::Issued(self.fleet()?.into(), self.identity()?),
-        })
-    }
-
-    fn options(&self, token: String) -> Result<Options> {
-        let mut profile = match &self.profile {
-            Some(path) => ConsoleProfile::load(path)?,
-            None => self.fleet()?.console_profile(),
-        };
-        if let Network::Kernel { interface, .. } = &mut profile.network {
-            *interface = self.interface.clone().or(interface.take());
-        }
-        Ok(Options { profile, token, name: self.name.clone(), multicast: !self.unicast_only })
-    }
-
-    /// Commands that shared an identity would share its few connections to each edge.
-    fn identity(&self) -> anyhow::Result<ConsoleId> {
-        let own = || format!("operator-{:08x}", rand::random::<u32>()).parse();
-        Ok(self.console.clone().map_or_else(own, Ok)?)
-    }
-
     /// Shows progress until the download ends, or there is reason to give up on it.
     fn watch(
         &self,
         control: &Handle,
         (news, started): (&Receiver<News>, &mut Option<Instant>),
         interrupt: &Interrupt,
-        (tokens, mirror): (&mut Tokens, &mut Option<FollowedMirror>),
+        suppliers: &mut Suppliers,
     ) -> Result<(Outcome, Duration)> {
-        let has_passes = matches!(tokens, Tokens::Passes(..));
-        let (mut meter, mut wait) = (Meter::new(), None);
+        let has_passes = suppliers.has_passes();
+        let (mut meter, mut wait, mut is_on_mirror) = (Meter::new(), None, false);
         let (mut bytes, mut advanced, mut refusal) = ((0, 0, 0), Instant::now(), None);
         loop {
             let news = news.recv_timeout(TICK);
-            if let Some(token) = tokens.renewal(news.as_ref().ok()) {
+            let event = if let Ok(News::Event(event)) = &news { Some(event) } else { None };
+            let is_by_launcher = suppliers.has_choice() && matches!(control, Handle::Install(_));
+            if let Some(token) = suppliers.renew_tokens(event).filter(|_| !is_by_launcher) {
                 control.renew_token(token);
             }
-            if let Some(Err(error)) = mirror.as_mut().map(FollowedMirror::follow) {
+            if let Err(error) = suppliers.renew_headers() {
                 meter.say(&format!("Going on with the last headers: {error:#}"));
             }
             match news {
@@ -276,6 +208,14 @@ impl Get {
                     if has_passes =>
                 {
                     bail!("this folder's certificate is not for that name")
+                }
+                Ok(News::Event(Event::Supplier(supplier))) => {
+                    if suppliers.turn_to(&supplier) {
+                        meter.say(&format!("Now {supplier}"));
+                    }
+                    is_on_mirror =
+                        matches!(supplier, Supplier::Mirror | Supplier::MirrorInOutage { .. });
+                    (wait, refusal) = (None, None);
                 }
                 Ok(News::Started) => *started = Some(Instant::now()),
                 Ok(News::Event(Event::Progress(Progress {
@@ -349,7 +289,7 @@ impl Get {
                 _ if self.preload && refusal == Some(Refusal::UnknownTitle) => {
                     "it is neither a preload, nor a branch that is set to move to one".into()
                 }
-                _ if !self.has_fleet() && refusal.is_none() && wait.is_none() => {
+                _ if is_on_mirror && refusal.is_none() && wait.is_none() => {
                     "from the mirror".into()
                 }
                 (false, false) => describe(&progress, refusal, wait),
@@ -393,36 +333,16 @@ fn await_end(news: &Receiver<News>, mut has_started: bool) {
     news.iter().for_each(drop);
 }
 
-/// Where the download's tokens come from.
-enum Tokens {
-    /// It has only a mirror.
-    Unneeded,
-    File(TokenFile),
-    Issued(Box<FleetDir>, ConsoleId),
-    Passes(Box<Client>, u32),
-}
-
-impl Tokens {
-    fn token(&self) -> Result<String> {
-        Ok(match self {
-            Self::Unneeded => String::new(),
-            Self::File(file) => file.token().to_owned(),
-            Self::Issued(fleet, console) => fleet.token_issuer()?.issue(console, OWN_TOKEN_LIFE),
-            Self::Passes(client, serial) => client.pass(*serial)?,
-        })
-    }
-
-    /// The file's token when it changes, or a new one when the fleet no longer takes the last.
-    fn renewal(&mut self, news: Option<&News>) -> Option<String> {
-        match (&mut *self, news) {
-            (Self::Passes(..), Some(News::Event(Event::TokenExpiring { .. }))) => self.token().ok(),
-            (Self::Unneeded, _) => None,
-            (Self::File(file), _) => file.changed(),
-            (_, Some(News::Event(Event::Refused { reason, retry_after: Some(_) }))) => {
-                reason.filter(|reason| reason.needs_another_token()).and_then(|_| self.token().ok())
-            }
-            _ => None,
-        }
+fn describe_origins(progress: &Progress) -> String {
+    let Progress { multicast_bytes, unicast_bytes, mirror_bytes, .. } = *progress;
+    let bytes = [multicast_bytes, unicast_bytes - mirror_bytes, mirror_bytes];
+    let [multicast, unicast, mirror] = bytes.map(DecimalBytes);
+    match bytes {
+        [_, _, 0] => format!("{multicast} came by multicast and {unicast} by unicast"),
+        [0, 0, _] => format!("{mirror} came from the mirror"),
+        _ => format!(
+            "{multicast} came by multicast, {unicast} by unicast and {mirror} from the mirror"
+        ),
     }
 }
 

@@ -1,0 +1,160 @@
+//! Steers a launcher's install from a thread of its own: to the mirror and back in an outage, and to another
+//! provider when the player's network changes.
+
+use std::mem;
+use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
+use std::time::{Duration, Instant};
+
+use tidecast_console::{
+    Control, Download, Error, Event, Line, Order, Origin, Sockets, Supplier, Way, no_thread,
+};
+use tidecast_threads::{Stack, Task};
+
+use super::control::InstallControl;
+use super::watch::{Need, Verdict, Watch};
+use crate::launcher::{Launcher, Outside, Provider};
+
+const TICK: Duration = Duration::from_millis(100);
+/// How often it looks whether the player has moved.
+const PLACE_TICK: Duration = Duration::from_secs(1);
+/// The consoles of a silent fleet ask for their addresses spread over this time.
+const DOUBT: Duration = Duration::from_secs(8);
+
+/// One stretch of an install, with one provider or with none.
+pub struct Leg {
+    pub launcher: Launcher,
+    pub provider: Option<Provider>,
+    pub outside: Outside,
+    /// It has one if it has both a provider and a mirror.
+    pub watch: Option<Watch>,
+    pub order: Order,
+    pub sockets: &'static dyn Sockets,
+    pub control: InstallControl,
+}
+
+/// It stops when this is dropped.
+pub struct Guide(Option<(Sender<()>, Task<()>)>);
+
+/// A look-up at the fleet, while the install is on the mirror. It is cancelled when this is dropped.
+struct Check(Control, Option<Task<()>>);
+
+struct Steering {
+    leg: Leg,
+    told: Option<Supplier>,
+    check: Option<Check>,
+    was_waiting: bool,
+}
+
+impl Guide {
+    pub fn start(leg: Leg) -> Result<Self, Error> {
+        let mut steering = Steering { leg, told: None, check: None, was_waiting: false };
+        steering.announce(steering.usual_supplier());
+        let (running, stopped) = mpsc::channel();
+        let thread = tidecast_threads::spawn("guide", Stack::Usual, move || steering.run(&stopped));
+        Ok(Self(Some((running, thread.map_err(no_thread)?))))
+    }
+}
+
+impl Drop for Guide {
+    fn drop(&mut self) {
+        let (running, thread) = self.0.take().expect("it is dropped once");
+        drop(running);
+        let _install_has_its_outcome = thread.join();
+    }
+}
+
+impl Steering {
+    fn run(mut self, stopped: &Receiver<()>) {
+        let mut placed = Instant::now();
+        while stopped.recv_timeout(TICK) == Err(RecvTimeoutError::Timeout) {
+            self.follow_token();
+            if let Some(watch) = self.leg.watch.clone() {
+                self.follow_fleet(&watch);
+            }
+            if placed.elapsed() >= PLACE_TICK {
+                if self.has_moved() {
+                    return self.leg.control.redirect();
+                }
+                placed = Instant::now();
+            }
+        }
+    }
+
+    fn follow_token(&mut self) {
+        let Leg { launcher, provider: Some(provider), control, .. } = &mut self.leg else { return };
+        if let Some(token) = launcher.token_of(&provider.name).filter(|it| *it != provider.token) {
+            control.renew_token(&token);
+            provider.token = token;
+        }
+    }
+
+    fn has_moved(&self) -> bool {
+        let Leg { launcher, provider, outside, .. } = &self.leg;
+        let chosen = launcher.choose(&launcher.place(), outside);
+        chosen.as_ref().map(|it| &it.name) != provider.as_ref().map(|it| &it.name)
+    }
+
+    fn follow_fleet(&mut self, watch: &Watch) {
+        let Verdict { way, is_checking, is_waiting, bar } = watch.run();
+        if !mem::replace(&mut self.was_waiting, is_waiting) && is_waiting {
+            self.leg.launcher.doubt_place(DOUBT);
+        }
+        // An outsider's download asks the fleet and fails, and the install then chooses again.
+        let supplier = match (way, bar) {
+            (Way::Outage { rate_bps }, _) => Supplier::MirrorInOutage { rate_bps },
+            (_, Some(reason)) if is_waiting => Supplier::NoneInOutage(reason),
+            _ => self.usual_supplier(),
+        };
+        let origin = origin_of(&supplier);
+        if self.told.as_ref().map(origin_of) != Some(origin) {
+            self.leg.control.turn_to(origin);
+        }
+        self.announce(supplier);
+        if !is_checking {
+            self.check = None;
+        } else if self.check.is_none() {
+            self.check = self.start_check(watch);
+        }
+    }
+
+    fn usual_supplier(&self) -> Supplier {
+        self.leg
+            .provider
+            .as_ref()
+            .map_or(Supplier::Mirror, |it| Supplier::Provider(it.name.clone()))
+    }
+
+    fn announce(&mut self, supplier: Supplier) {
+        if self.told.as_ref() != Some(&supplier) {
+            self.leg.control.announce(Event::Supplier(self.told.insert(supplier).clone()));
+        }
+    }
+
+    /// With no thread to spare, it is tried again at the next tick.
+    fn start_check(&self, watch: &Watch) -> Option<Check> {
+        let Leg { order, sockets, control, .. } = &self.leg;
+        let download = Download::of(Order { multicast: false, ..order.clone() })
+            .with_sockets(*sockets)
+            .sharing_tokens(&control.tokens())
+            .on_line(&Line::new())
+            .on_one_thread();
+        let download = watch.attach(download, Need::Essential);
+        let control = download.control();
+        let look_up = move || drop(download.look_up(&mut drop));
+        Some(Check(control, Some(tidecast_threads::spawn("check", Stack::Usual, look_up).ok()?)))
+    }
+}
+
+impl Drop for Check {
+    fn drop(&mut self) {
+        self.0.cancel();
+        let _watch_has_heard_all = self.1.take().map(Task::join);
+    }
+}
+
+fn origin_of(supplier: &Supplier) -> Origin {
+    match *supplier {
+        Supplier::MirrorInOutage { rate_bps } => Origin::Mirror { cap_bps: Some(rate_bps) },
+        _ => Origin::Fleet,
+    }
+}

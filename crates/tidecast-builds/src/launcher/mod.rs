@@ -1,0 +1,142 @@
+//! All that a launcher knows of where games come from: its providers, its mirror and the player's address.
+
+mod locator;
+mod refusals;
+
+use std::collections::BTreeSet;
+use std::net::IpAddr;
+use std::path::PathBuf;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::time::Duration;
+
+use locator::Locator;
+pub use locator::{InvalidUrl, Place};
+pub use refusals::Refusals;
+use tidecast_console::{ConsoleProfile, Mirror};
+
+/// Makes [installs](Self::install) that come from the player's own provider if there is one, and otherwise from a mirror.
+///
+/// Clones share their providers, tokens and address, so any thread can change those while installs run.
+#[derive(Clone, Default)]
+pub struct Launcher {
+    providers: Arc<Mutex<Vec<Provider>>>,
+    mirror: Option<Mirror>,
+    locator: Arc<Locator>,
+    state_folder: Option<PathBuf>,
+}
+
+#[derive(Clone)]
+pub struct Provider {
+    pub name: String,
+    pub profile: Arc<ConsoleProfile>,
+    pub token: String,
+}
+
+/// The providers whose edges have called the player an outsider, and where the player then was.
+#[derive(Clone, Default)]
+pub struct Outside {
+    place: Place,
+    providers: BTreeSet<String>,
+}
+
+impl Launcher {
+    /// One with no provider and no mirror yet.
+    pub fn new() -> Self {
+        Self::default()
+    }
+
+    /// Gives it the mirror for players who are outside every provider, and for outages.
+    pub fn with_mirror(self, mirror: Mirror) -> Self {
+        Self { mirror: Some(mirror), ..self }
+    }
+
+    /// Has it ask `url` for the player's public address, which must come back as plain text. It asks again
+    /// when the network changes.
+    pub fn locating_by(self, url: &str) -> Result<Self, InvalidUrl> {
+        self.locator.set_url(url)?;
+        Ok(self)
+    }
+
+    /// Keeps providers' refusals here between runs, and not in [`scratch_folder`](tidecast_console::scratch_folder).
+    pub fn keeping_state_in(self, folder: impl Into<PathBuf>) -> Self {
+        Self { state_folder: Some(folder.into()), ..self }
+    }
+
+    /// Adds a provider, or replaces the one with this name. No other provider is ever shown its token.
+    pub fn add_provider(&self, name: &str, profile: ConsoleProfile, token: &str) {
+        let new = Provider { name: name.into(), profile: profile.into(), token: token.into() };
+        let mut providers = lock(&self.providers);
+        match providers.iter_mut().find(|it| it.name == name) {
+            Some(old) => *old = new,
+            None => providers.push(new),
+        }
+    }
+
+    /// Replaces a provider's token, for running installs too. Returns whether it has such a provider.
+    pub fn renew_token(&self, provider: &str, token: &str) -> bool {
+        let mut providers = lock(&self.providers);
+        providers
+            .iter_mut()
+            .find(|it| it.name == provider)
+            .map(|it| it.token = token.into())
+            .is_some()
+    }
+
+    /// States the player's public address, as a login service saw it, or takes that back. It overrides any URL.
+    ///
+    /// While no address is known, providers are tried in the order in which they were added.
+    pub fn set_address(&self, address: Option<IpAddr>) {
+        self.locator.state_address(address);
+    }
+
+    pub(crate) fn mirror(&self) -> Option<&Mirror> {
+        self.mirror.as_ref()
+    }
+
+    pub(crate) fn token_of(&self, provider: &str) -> Option<String> {
+        lock(&self.providers).iter().find(|it| it.name == provider).map(|it| it.token.clone())
+    }
+
+    pub(crate) fn refusals_of(&self, provider: &Provider) -> Refusals {
+        Refusals::new(self.state_folder.clone(), provider)
+    }
+
+    /// Where the player is. It may take a few seconds to find out.
+    pub(crate) fn place(&self) -> Place {
+        let matters = lock(&self.providers).iter().any(|it| !it.profile.prefixes.is_empty());
+        self.locator.place(matters, self.mirror.as_ref())
+    }
+
+    /// Has the address asked for again within a time, since a new network may give the machine its old private one.
+    pub(crate) fn doubt_place(&self, within: Duration) {
+        self.locator.doubt(within);
+    }
+
+    /// The provider with the longest prefix that holds the address. Of equals, it is the first.
+    pub(crate) fn choose(&self, place: &Place, outside: &Outside) -> Option<Provider> {
+        let providers = lock(&self.providers);
+        let willing = providers.iter().filter(|it| !outside.is_of(it, place));
+        let length =
+            |it: &Provider| place.address.map_or(Some(0), |at| it.profile.match_length(at));
+        let matches = willing.filter_map(|it| Some((length(it)?, it)));
+        matches.rev().max_by_key(|(length, _)| *length).map(|(_, provider)| provider.clone())
+    }
+}
+
+impl Outside {
+    pub fn add(&mut self, provider: &Provider, place: Place) {
+        if self.place != place {
+            *self = Self { place, providers: BTreeSet::new() };
+        }
+        self.providers.insert(provider.name.clone());
+    }
+
+    fn is_of(&self, provider: &Provider, place: &Place) -> bool {
+        self.place == *place && self.providers.contains(&provider.name)
+    }
+}
+
+/// Nothing here is left half changed by a panic.
+pub fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}

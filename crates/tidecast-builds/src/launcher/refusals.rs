@@ -1,0 +1,86 @@
+//! Keeps, between runs, the refusals that bar a player from the mirror in a provider's outage.
+//!
+//! Each is a small file whose name is a hash of the fleet, the player and the game. So installs need no lock.
+
+use std::fs;
+use std::io::{self, ErrorKind};
+use std::path::PathBuf;
+
+use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
+use tidecast_console::{Name, Refusal, private_scratch_folder};
+
+use super::Provider;
+use crate::update::is_withheld;
+
+/// One player's refusals by one fleet.
+pub struct Refusals {
+    folder: Option<PathBuf>,
+    /// It has taken in the fleet and the player.
+    hasher: blake3::Hasher,
+}
+
+#[derive(serde::Deserialize)]
+struct Claims {
+    sub: String,
+}
+
+impl Refusals {
+    pub(super) fn new(folder: Option<PathBuf>, provider: &Provider) -> Self {
+        let mut hasher = blake3::Hasher::new();
+        hasher.update(blake3::hash(provider.profile.authority().public_key()).as_bytes());
+        hasher.update(
+            blake3::hash(player_of(&provider.token).unwrap_or_default().as_bytes()).as_bytes(),
+        );
+        Self { folder, hasher }
+    }
+
+    /// Any that stands for a game that goes by these names.
+    pub fn find(&self, names: &[Name]) -> Option<Refusal> {
+        let mut stored = keys(names).filter_map(|name| fs::read(self.path(name).ok()?).ok());
+        // A file that was cut short still stands for a refusal.
+        stored.next().map(|bytes| minicbor::decode(&bytes).unwrap_or_default())
+    }
+
+    /// A refusal of a title is kept for that game, and any other for all games.
+    pub fn store(&self, names: &[Name], reason: Refusal) {
+        let bytes = minicbor::to_vec(reason).expect("a vector takes any value");
+        let write = |name| {
+            let path = self.path(name)?;
+            path.parent().map_or(Ok(()), fs::create_dir_all).and_then(|()| fs::write(path, &bytes))
+        };
+        let stored =
+            keys(names).filter(|name| name.is_some() == is_withheld(reason)).try_for_each(write);
+        if let Err(error) = stored {
+            tracing::warn!(%error, "can't keep a refusal for the next run");
+        }
+    }
+
+    /// An edge has served the game.
+    pub fn lift(&self, names: &[Name]) {
+        for name in keys(names) {
+            match self.path(name).and_then(fs::remove_file) {
+                Err(error) if error.kind() != ErrorKind::NotFound => {
+                    tracing::warn!(%error, "can't forget a refusal")
+                }
+                _ => {}
+            }
+        }
+    }
+
+    fn path(&self, name: Option<&Name>) -> io::Result<PathBuf> {
+        let hash = self.hasher.clone().update(name.map_or("", Name::as_str).as_bytes()).finalize();
+        let folder = self.folder.clone().map_or_else(private_scratch_folder, Ok)?;
+        Ok(folder.join(format!("refusal-{:.32}", hash.to_hex().as_str())))
+    }
+}
+
+/// `None` stands for all games.
+fn keys(names: &[Name]) -> impl Iterator<Item = Option<&Name>> {
+    names.iter().map(Some).chain([None])
+}
+
+/// Nothing is verified, so this only keeps apart the players who share a machine.
+fn player_of(token: &str) -> Option<String> {
+    let claims = BASE64_URL_SAFE_NO_PAD.decode(token.split('.').nth(1)?).ok()?;
+    serde_json::from_slice(&claims).ok().map(|Claims { sub }| sub)
+}
