@@ -65,6 +65,10 @@ enum tidecast_status
     TIDECAST_STATUS_NEEDS_BUILD = 17,
     // The build is not of the option `product`.
     TIDECAST_STATUS_UNEXPECTED_PRODUCT = 18,
+    // The mirror can't be used as it was given, or nothing says which of its builds is the right one.
+    TIDECAST_STATUS_BAD_MIRROR = 19,
+    // The mirror denies access, so call `tidecast_client_renew_mirror`. Only an event has this.
+    TIDECAST_STATUS_MIRROR_DENIED = 20,
     // The fleet refused, for a reason that has no status of its own, such as a full edge.
     TIDECAST_STATUS_REFUSED = 100,
     // The token is malformed, or no key that the fleet trusts has signed it.
@@ -131,7 +135,8 @@ enum tidecast_event_kind
     TIDECAST_EVENT_KIND_PROGRESS = 0,
     // An edge turned the console away for `reason`, and may have asked it to wait `milliseconds`.
     TIDECAST_EVENT_KIND_REFUSED = 1,
-    // Nothing has come for a few seconds. This holds until the next progress or refusal.
+    // Nothing has come for a few seconds. This holds until the next progress or refusal. It has a `reason` only if a
+    // mirror denies access.
     TIDECAST_EVENT_KIND_WAITING = 2,
     // The token expires in `milliseconds`, so call `tidecast_download_renew_token`.
     TIDECAST_EVENT_KIND_TOKEN_EXPIRING = 3,
@@ -141,6 +146,8 @@ enum tidecast_event_kind
     TIDECAST_EVENT_KIND_EDGE_MISBEHAVED = 5,
     // Channels now come by the route that `message` names: a repeater, or native multicast.
     TIDECAST_EVENT_KIND_REROUTED = 6,
+    // A launcher's download now comes from where `message` says: a `provider`, or the mirror.
+    TIDECAST_EVENT_KIND_SUPPLIER = 7,
 };
 #ifndef __cplusplus
 #if __STDC_VERSION__ >= 202311L
@@ -227,7 +234,7 @@ typedef int32_t tidecast_action_kind;
 #endif // __STDC_VERSION__ >= 202311L
 #endif // __cplusplus
 
-// A fleet's profile and the console's line to it. A client's downloads take turns on that line.
+// A fleet's profile, or a launcher's providers and mirror, and the console's line. A client's downloads take turns on that line.
 typedef struct tidecast_client tidecast_client;
 
 // Decodes one generation at a time, in up to 55 MB. It does not use its receiver, so each thread can
@@ -280,6 +287,8 @@ typedef struct tidecast_progress {
     double fraction;
     // For a folder, about how long the rest will take once it is not paused. It is negative while that can't be told.
     double seconds_left;
+    // Of the bytes by unicast, those that came from a mirror.
+    uint64_t mirror_bytes;
 } tidecast_progress;
 
 // The bytes from `start` up to, and not including, `end`. This struct never grows.
@@ -308,6 +317,8 @@ typedef struct tidecast_event {
     uint64_t total_bytes;
     // Bytes proven, or received and waiting to be decoded.
     uint64_t received_bytes;
+    // The name of the provider that a launcher's download has turned to, or else "".
+    const char *provider;
 } tidecast_event;
 
 // What to download, and as whom.
@@ -316,7 +327,7 @@ typedef struct tidecast_options {
     size_t size;
     // The title's name: 1 to 128 bytes, with no control characters.
     const char *name;
-    // This console's token.
+    // This console's token. A launcher's download does not read it.
     const char *token;
     // The 32 bytes of the BLAKE3 hash that the title must have, or NULL to take the edge's word.
     const uint8_t *expected_hash;
@@ -377,6 +388,24 @@ typedef struct tidecast_storage {
     // as the title. Give the same path to resume. With NULL, it uses $TMPDIR or /var/tmp.
     const char *scratch_path;
 } tidecast_storage;
+
+// A launcher's mirror, and how it learns the player's address. Each pointer may be NULL.
+typedef struct tidecast_launcher {
+    // `sizeof(tidecast_launcher)`.
+    size_t size;
+    // The URL of an export's public folder. A query in it, such as a signature, goes with every request.
+    const char *mirror_url;
+    // The keys that sign the mirror's branch files, as `tidecast publish --export` printed them, and then NULL.
+    const char *const *mirror_keys;
+    // If this is not 0, a mirror with no key is believed, over HTTPS. With neither, a download needs `expected_hash`.
+    uint64_t trust_mirror;
+    // The PEM text of the certificate authorities to trust in place of the system's.
+    const char *mirror_authorities;
+    // A URL that answers with the player's public address as text. It is asked again when the network changes.
+    const char *address_url;
+    // Where providers' refusals are kept between runs. The default is a folder in `$TMPDIR` or `/var/tmp`.
+    const char *state_folder;
+} tidecast_launcher;
 
 // An unfinished download that is not running, and can be resumed.
 typedef struct tidecast_paused {
@@ -516,7 +545,8 @@ tidecast_status tidecast_download_want(const struct tidecast_download *download,
                                        size_t count);
 
 // Replaces the token, without interrupting the download. Call it before the old one expires, or
-// within 30 seconds of its refusal. A download that has begun outwaits a mere expiry.
+// within 30 seconds of its refusal. A download that has begun outwaits a mere expiry. For a
+// launcher's download, call `tidecast_client_renew_token`.
 tidecast_status tidecast_download_renew_token(const struct tidecast_download *download,
                                               const char *token);
 
@@ -624,6 +654,35 @@ tidecast_status tidecast_download_kept_pieces(const struct tidecast_download *do
 tidecast_status tidecast_put_back(const char *folder,
                                   const char *pieces,
                                   uint32_t any_version);
+
+// Makes a client that installs folders from the player's own provider if there is one, and otherwise from the mirror.
+// Its downloads need no `token`, and can't fetch single files. On failure, `*client` is NULL.
+tidecast_status tidecast_client_new_launcher(const struct tidecast_launcher *launcher,
+                                             struct tidecast_client **client);
+
+// Gives a launcher a provider, or replaces the one with this `name`. The profile is as for `tidecast_client_new`.
+// No other provider is ever shown its `token`.
+tidecast_status tidecast_client_add_provider(const struct tidecast_client *client,
+                                             const char *name,
+                                             const char *profile,
+                                             size_t length,
+                                             const char *token);
+
+// Replaces the token of one of a launcher's providers, for running downloads too.
+tidecast_status tidecast_client_renew_token(const struct tidecast_client *client,
+                                            const char *provider,
+                                            const char *token);
+
+// Replaces the URL and the headers of a launcher's mirror, for running downloads too. Each of `headers` is like
+// "Authorization: Bearer x", and the last is followed by NULL. With none, `headers` may be NULL.
+tidecast_status tidecast_client_renew_mirror(const struct tidecast_client *client,
+                                             const char *url,
+                                             const char *const *headers);
+
+// Tells a launcher the player's public IP address as text, or takes that back with NULL. It overrides `address_url`, and
+// running downloads follow it. While no address is known, providers are tried in the order in which they were added.
+tidecast_status tidecast_client_set_address(const struct tidecast_client *client,
+                                            const char *address);
 
 // Calls `each` for every paused download that has files in `folder`, oldest first. With a NULL
 // folder, it lists those of storages that have no `scratch_path`. `context` may be NULL.

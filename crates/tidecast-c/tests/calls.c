@@ -739,13 +739,58 @@ static void repair_in_place(void) {
     CHECK(last.multicast_bytes + last.unicast_bytes < 4000000 && same_files("large", "copy"));
 }
 
+static void note_provider(void *name, const tidecast_event *event) {
+    if (event->kind == TIDECAST_EVENT_KIND_SUPPLIER) snprintf(name, 20, "%s", event->provider);
+}
+
+static tidecast_status launch(tidecast_client *launcher, char *provider) {
+    tidecast_download *it;
+    tidecast_options options = {.size = sizeof options, .name = "tool", .on_event = note_provider, .context = provider};
+    OK(tidecast_download_new(launcher, &options, &it));
+    tidecast_title title = {.size = sizeof title};
+    INVALID(tidecast_download_look_up(it, &title), "only folders");
+    tidecast_status status = tidecast_download_to_folder(it, "installed", NULL);
+    tidecast_download_free(it);
+    return status;
+}
+
+static void launchers(void) {
+    CHECK(system("mkdir tool && cp small tool && tidecast publish --fleet fleet tool --name tool --product tool && "
+                 "tidecast network profile --fleet fleet --prefix 192.0.2.0/24 >provider.toml") == 0);
+    tidecast_client *launcher;
+    const char *keys[] = {"no key", NULL}, *headers[] = {"Authorization: Bearer x", NULL};
+    tidecast_launcher settings = {.size = sizeof settings, .mirror_url = "https://127.0.0.1:1", .mirror_keys = keys};
+    INVALID(tidecast_client_new_launcher(&settings, &launcher), "mirror_keys");
+    settings.mirror_keys = NULL;
+    OK(tidecast_client_new_launcher(&settings, &launcher));
+    OK(tidecast_client_renew_mirror(launcher, "https://127.0.0.1:2", headers));
+    INVALID(tidecast_client_renew_mirror(launcher, "https://127.0.0.1:2", keys), "NAME: VALUE");
+    INVALID(tidecast_client_set_address(launcher, "here"), "address");
+    INVALID(tidecast_client_set_address(client, NULL), "new_launcher");
+    INVALID(tidecast_client_renew_token(launcher, "east", token), "not been added");
+
+    bytes profile = contents("provider.toml");
+    OK(tidecast_client_add_provider(launcher, "east", (char *)profile.start, profile.length, "stale"));
+    OK(tidecast_client_renew_token(launcher, "east", token));
+    char provider[20] = "none yet";
+    OK(tidecast_client_set_address(launcher, "198.51.100.1"));
+    FAILS(launch(launcher, provider), BAD_MIRROR, "hash");
+    CHECK(strcmp(provider, "") == 0);
+    OK(tidecast_client_set_address(launcher, "192.0.2.1"));
+    OK(launch(launcher, provider));
+    CHECK(strcmp(provider, "east") == 0 && same_files("small", "installed/small"));
+    CHECK(system("rm -r tool installed && tidecast withdraw --fleet fleet tool") == 0);
+    tidecast_client_free(launcher);
+    free(profile.start);
+}
+
 int main(void) {
 #define CASE(name) {#name, name}
     struct { const char *name; void (*run)(void); } cases[] = {
         CASE(bad_arguments), CASE(pinned_hash), CASE(pause_cancel_and_resume), CASE(several_titles),
         CASE(own_storage), CASE(token_renewal), CASE(refusals), CASE(no_multicast), CASE(empty_title),
         CASE(hotfix), CASE(own_storage_with_scratch), CASE(receiver_without_a_network), CASE(paused_downloads),
-        CASE(folders), CASE(quick_updates), CASE(kept_pieces), CASE(repair_in_place),
+        CASE(folders), CASE(quick_updates), CASE(kept_pieces), CASE(repair_in_place), CASE(launchers),
     };
     token = output_of("cat token");
     for (size_t at = 0; at < sizeof cases / sizeof *cases; at++) {
