@@ -25,6 +25,7 @@ mod in_place;
 mod index;
 mod install;
 mod launcher;
+mod lock;
 #[doc(hidden)]
 mod manifest;
 #[doc(hidden)]

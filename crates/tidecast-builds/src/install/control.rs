@@ -1,12 +1,13 @@
 //! Steers an install from any thread.
 
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::thread;
 use std::time::{Duration, Instant};
 
 use tidecast_console::{Control, Download, Event, Origin, Progress, Tokens};
 
 use super::estimate::{Estimate, Limit, Load, Sample};
+use crate::lock::lock;
 use crate::update::{Labour, Replaced, Stage};
 
 /// How often the estimate is brought up to date, and work that is paused looks whether it may go on.
@@ -279,7 +280,7 @@ impl InstallControl {
     }
 
     fn shared(&self) -> MutexGuard<'_, Shared> {
-        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+        lock(&self.0)
     }
 }
 

@@ -6,7 +6,8 @@ use tidecast_console::{Download, Event, Fallback, Name, Refusal, Way};
 use tidecast_net::now;
 use tidecast_wire::allowance::Allowance;
 
-use crate::launcher::{Launcher, Provider, Refusals, lock};
+use crate::launcher::{Launcher, Provider, Refusals};
+use crate::lock::lock;
 use crate::update::is_withheld;
 
 /// What a title is to an install.

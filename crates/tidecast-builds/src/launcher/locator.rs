@@ -10,7 +10,7 @@ use tidecast_http::{Client, Request, StatusCode, Url};
 use tidecast_net::{now, own_addresses};
 use tidecast_wire::time::Time;
 
-use super::lock;
+use crate::lock::lock;
 
 const PATIENCE: Duration = Duration::from_secs(3);
 /// A router may get another address with no sign on this machine, so it asks again after such a time.

@@ -6,13 +6,15 @@ mod refusals;
 use std::collections::BTreeSet;
 use std::net::IpAddr;
 use std::path::PathBuf;
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use locator::Locator;
 pub use locator::{InvalidUrl, Place};
 pub use refusals::Refusals;
 use tidecast_console::{ConsoleProfile, Mirror};
+
+use crate::lock::lock;
 
 /// Makes [installs](Self::install) that come from the player's own provider if there is one, and otherwise from a mirror.
 ///
@@ -98,7 +100,7 @@ impl Launcher {
     }
 
     pub(crate) fn refusals_of(&self, provider: &Provider) -> Refusals {
-        Refusals::new(self.state_folder.clone(), provider)
+        Refusals::new(self.state_folder.clone(), &provider.profile, &provider.token)
     }
 
     /// Where the player is. It may take a few seconds to find out.
@@ -134,9 +136,4 @@ impl Outside {
     fn is_of(&self, provider: &Provider, place: &Place) -> bool {
         self.place == *place && self.providers.contains(&provider.name)
     }
-}
-
-/// Nothing here is left half changed by a panic.
-pub fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
-    mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }

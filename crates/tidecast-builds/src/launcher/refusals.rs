@@ -7,9 +7,8 @@ use std::io::{self, ErrorKind};
 use std::path::PathBuf;
 
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
-use tidecast_console::{Name, Refusal, private_scratch_folder};
+use tidecast_console::{ConsoleProfile, Name, Refusal, private_scratch_folder};
 
-use super::Provider;
 use crate::update::is_withheld;
 
 /// One player's refusals by one fleet.
@@ -25,12 +24,10 @@ struct Claims {
 }
 
 impl Refusals {
-    pub(super) fn new(folder: Option<PathBuf>, provider: &Provider) -> Self {
+    pub(super) fn new(folder: Option<PathBuf>, profile: &ConsoleProfile, token: &str) -> Self {
         let mut hasher = blake3::Hasher::new();
-        hasher.update(blake3::hash(provider.profile.authority().public_key()).as_bytes());
-        hasher.update(
-            blake3::hash(player_of(&provider.token).unwrap_or_default().as_bytes()).as_bytes(),
-        );
+        hasher.update(blake3::hash(profile.authority().public_key()).as_bytes());
+        hasher.update(blake3::hash(player_of(token).unwrap_or_default().as_bytes()).as_bytes());
         Self { folder, hasher }
     }
 
