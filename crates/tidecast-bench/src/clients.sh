@@ -3,6 +3,10 @@ set -euo pipefail
 
 from_nginx() { curl -q -fsS --noproxy '*' --cacert "$PROVIDER/cert.pem" "https://$SERVER/$TITLE" "$@"; }
 console=(--profile "$PROVIDER/fleet/console.toml" --token-file "$TOKEN")
+if [ -v MIRROR_KEY ]; then
+    console=(--mirror "https://$SERVER/export/public" --mirror-key "$MIRROR_KEY" --ca-file "$PROVIDER/cert.pem")
+    export NO_PROXY='*'
+fi
 
 get() { exec "$TIDECAST" get "${console[@]}" "$TITLE" -o copy "$@"; }
 

@@ -42,8 +42,12 @@ pub fn measure(
         Line::connect(&sh, &provider.bridge, &port, &address, home.line, home.emulate.as_ref())?;
 
     let Provider { tidecast, folder: served, .. } = provider;
-    let token = cmd!(sh, "{tidecast} token --fleet {served}/fleet {port}").read()?;
-    sh.write_file(folder.join("token"), token)?;
+    if home.mirror {
+        sh.set_var("MIRROR_KEY", cmd!(sh, "{tidecast} refresh --export {served}/export").read()?);
+    } else {
+        let token = cmd!(sh, "{tidecast} token --fleet {served}/fleet {port}").read()?;
+        sh.write_file(folder.join("token"), token)?;
+    }
     let kib = MEMORY >> 10;
     sh.write_file(folder.join("meminfo"), format!("MemTotal: {kib} kB\nMemAvailable: {kib} kB\n"))?;
     sh.set_var("TIDECAST", tidecast);

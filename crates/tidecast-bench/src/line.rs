@@ -25,6 +25,8 @@ const HEADERS: usize = 14 + 20 + 8;
 #[derive(Clone, Default, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Emulation {
+    /// Each way.
+    delay: Option<Span>,
     buffer: Option<Span>,
     queuing: Queuing,
     loss: f64,
@@ -66,7 +68,7 @@ impl Emulation {
             ..Wifi::new(rate)
         });
         let kind = LineKind {
-            delay: Duration::from_millis(10),
+            delay: self.delay.map_or(Duration::from_millis(10), |delay| delay.0),
             buffer: self.buffer.map_or(Duration::from_millis(50), |buffer| buffer.0),
             queuing: self.queuing,
             loss: self.loss,

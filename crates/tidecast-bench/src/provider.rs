@@ -38,6 +38,8 @@ const RANDOM_BYTES: u64 = 32 << 20;
 pub struct Offer {
     pub fastest_bps: u64,
     pub relay: bool,
+    /// Whether it has an export in place of a fleet.
+    pub mirror: bool,
 }
 
 pub struct Provider {
@@ -90,7 +92,10 @@ impl Provider {
             }
         }
         provider.start_nginx(&sh)?;
-        provider.start_fleet(&sh, titles, offer)?;
+        match offer.mirror {
+            true => _ = provider.publish(&sh, "--export=export", titles)?,
+            false => provider.start_fleet(&sh, titles, offer)?,
+        }
         Ok(provider)
     }
 
@@ -117,7 +122,7 @@ impl Provider {
     fn start_nginx(&mut self, sh: &Shell) -> Result<()> {
         let key =
             "-newkey ec -pkeyopt ec_paramgen_curve:prime256v1 -nodes -keyout key.pem".split(' ');
-        cmd!(sh, "openssl req -x509 {key...} -subj /CN=peer -addext subjectAltName=IP:{SERVER} -out cert.pem").output()?;
+        cmd!(sh, "openssl req -x509 {key...} -subj /CN=peer -addext basicConstraints=CA:FALSE -addext subjectAltName=IP:{SERVER} -out cert.pem").output()?;
         sh.write_file("nginx.conf", include_str!("nginx.conf"))?;
         let folder = &self.folder;
         let nginx = cmd!(sh, "nginx -e stderr -p {folder} -c nginx.conf");
@@ -125,11 +130,29 @@ impl Provider {
         Ok(())
     }
 
+    /// Returns the bytes in all the titles.
+    fn publish(&self, sh: &Shell, destination: &str, titles: &BTreeSet<Title>) -> Result<u64> {
+        let (tidecast, mut bytes) = (&self.tidecast, 0);
+        for title in titles {
+            let (original, name) = (self.original(title)?, title.name());
+            let from = title.base().map(|base| format!("--from={}", base.name()));
+            let mut publish =
+                cmd!(sh, "{tidecast} publish {destination} {original} --name {name} {from...}");
+            // Unlike the flag, this suits a release that knows of no products too.
+            if let Title::Build(build) = title {
+                publish = publish.env("TIDECAST_PRODUCT", &build.game);
+            }
+            publish.read()?;
+            bytes += size_of(&original)?;
+        }
+        Ok(bytes)
+    }
+
     fn start_fleet(
         &mut self,
         sh: &Shell,
         titles: &BTreeSet<Title>,
-        Offer { fastest_bps, relay }: Offer,
+        Offer { fastest_bps, relay, .. }: Offer,
     ) -> Result<()> {
         let (tidecast, folder) = (&self.tidecast.clone(), &self.folder.clone());
         cmd!(sh, "{tidecast} init --dir fleet --backbone 200Gbit --interface eth0 {SERVER}")
@@ -145,19 +168,7 @@ impl Provider {
         }
         sh.write_file("map.toml", map)?;
         cmd!(sh, "{tidecast} network set --fleet fleet map.toml").read()?;
-        let mut bytes = 0;
-        for title in titles {
-            let (original, name) = (self.original(title)?, title.name());
-            let from = title.base().map(|base| format!("--from={}", base.name()));
-            let mut publish =
-                cmd!(sh, "{tidecast} publish --fleet fleet {original} --name {name} {from...}");
-            // Unlike the flag, this suits a release that knows of no products too.
-            if let Title::Build(build) = title {
-                publish = publish.env("TIDECAST_PRODUCT", &build.game);
-            }
-            publish.read()?;
-            bytes += size_of(&original)?;
-        }
+        let bytes = self.publish(sh, "--fleet=fleet", titles)?;
         if !relay {
             return Ok(());
         }

@@ -27,7 +27,11 @@ pub struct Schedule {
 }
 
 fn offer(home: &Home) -> Offer {
-    Offer { fastest_bps: home.line.0.max(USUAL_FASTEST_BPS), relay: home.relay }
+    Offer {
+        fastest_bps: home.line.0.max(USUAL_FASTEST_BPS),
+        relay: home.relay,
+        mirror: home.mirror,
+    }
 }
 
 impl Schedule {

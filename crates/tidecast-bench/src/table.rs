@@ -32,6 +32,9 @@ pub struct Home {
     pub cores: usize,
     #[serde(default)]
     pub relay: bool,
+    /// Whether `get` has no fleet, and installs the game from an export on the rival's nginx.
+    #[serde(default)]
+    pub mirror: bool,
     /// Without this the line is the kernel's token bucket, which has no delay and keeps up with any rate.
     pub emulate: Option<Emulation>,
     pub beside: Option<Neighbour>,
@@ -46,6 +49,7 @@ impl Home {
     pub fn title(&self) -> Result<Title> {
         // The provider counts a relay's titles to tell that it has filled, and a build is several.
         ensure!(self.game.is_none() || !self.relay, "{} has both a game and a relay", self.name);
+        ensure!(self.game.is_some() || !self.mirror, "{} has a mirror and no game", self.name);
         match (self.size, self.game.clone()) {
             (Some(size), None) => Ok(Title::File(size.0)),
             (None, Some(game)) => Ok(Title::Build(Build { game, version: self.build })),
@@ -55,7 +59,10 @@ impl Home {
 
     /// The gateway serves no builds.
     pub fn suits(&self, client: Client) -> bool {
-        self.game.is_none() || client != Client::Gateway
+        match self.mirror {
+            true => matches!(client, Client::Get | Client::Curl),
+            false => self.game.is_none() || client != Client::Gateway,
+        }
     }
 
     /// The models of its line and disk get a core of their own, unless the line leaves the console's nearly idle.

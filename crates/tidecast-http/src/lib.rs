@@ -108,7 +108,10 @@ impl Client {
     pub fn new(authorities: Authorities) -> Result<Self, Error> {
         check_proxies()?;
         let direct = authorities.builder()?.build().map_err(unusable)?;
-        let runtime = Builder::new_current_thread().enable_all().build().map_err(unusable)?;
+        // A thread that has looked up a name must not outlast a library that is unloaded.
+        let mut runtime = Builder::new_current_thread();
+        let runtime =
+            runtime.enable_all().thread_keep_alive(Duration::ZERO).build().map_err(unusable)?;
         Ok(Self { direct, authorities, runtime: Some(runtime) })
     }
 

@@ -19,11 +19,12 @@ use crate::{Coding, Name, lock};
 /// As many connections as a browser opens to one server.
 const MOST_REQUESTS: usize = 6;
 /// Requests go out early enough to leave this many round trips' bytes on order.
-const ROUND_TRIPS_AHEAD: f64 = 3.0;
-/// However slow the line seems, short requests are sent together up to this many bytes.
-const LEAST_AHEAD: u64 = 1 << 20;
+const ROUND_TRIPS_AHEAD: u32 = 3;
+/// They also leave this much of the line's time on order, up to one file, which hides a connection's slow start. A slow
+/// line then mostly has one request, and loses little to a pause or a failure.
+const TIME_AHEAD: Duration = Duration::from_secs(1);
 /// Besides those, this many bytes may wait in memory for their turn or for the disk.
-const WAITING_BYTES: u64 = 3 * CHUNK_BYTES;
+const WAITING_BYTES: u64 = 2 * CHUNK_BYTES;
 /// The rate is measured over this long.
 const RATE_SAMPLE: Duration = Duration::from_millis(100);
 
@@ -47,8 +48,6 @@ struct Part {
     coding: Coding,
     length: u64,
     spare: Spare,
-    /// How long the last answer took to begin.
-    latency: Mutex<Duration>,
 }
 
 struct Request {
@@ -78,11 +77,10 @@ impl Chunks {
         let file_of = |span| coding.span_range(span).start / CHUNK_BYTES;
         let runs = spans.chunk_by(|&one, &next| one + 1 == next && file_of(one) == file_of(next));
         let unasked = runs.map(|run| run[0]..run[0] + run.len() as u32).collect();
-        let rate = (0.0, Instant::now(), files.flow.received.load(Relaxed));
+        let rate = (0.0, Instant::now(), files.flow.received());
         let folder = tidecast_wire::mirror::part_folder(owner, layout.object());
-        let (owner, length, (spare, latency)) =
-            (owner.clone(), layout.length(), Default::default());
-        let part = Part { files, owner, folder, coding, length, spare, latency };
+        let (owner, length, spare) = (owner.clone(), layout.length(), Default::default());
+        let part = Part { files, owner, folder, coding, length, spare };
         Self { part: part.into(), unasked, asked: VecDeque::new(), given: 0, rate }
     }
 
@@ -97,17 +95,16 @@ impl Chunks {
     }
 
     /// Sends the requests that it takes to keep the line full. It must be called within the client's runtime.
-    ///
-    /// Two connections hide each other's pauses and slow starts. Under a cap, the credit makes up for those.
-    pub fn top_up(&mut self, is_capped: bool) {
+    pub fn top_up(&mut self) {
         self.measure_rate();
-        let ahead = ROUND_TRIPS_AHEAD * self.rate.0 * lock(&self.part.latency).as_secs_f64();
-        let ahead = (ahead as u64).clamp(LEAST_AHEAD, MOST_REQUESTS as u64 * CHUNK_BYTES);
+        let bytes_in = |time: Duration| (self.rate.0 * time.as_secs_f64()) as u64;
+        let in_flight = bytes_in(ROUND_TRIPS_AHEAD * self.part.files.flow.latency());
+        let ahead = bytes_in(TIME_AHEAD).min(CHUNK_BYTES).max(in_flight);
+        let ahead = ahead.min(MOST_REQUESTS as u64 * CHUNK_BYTES).min(self.part.files.flow.slice());
         while let Some(next) = self.unasked.front() {
             let open =
                 Vec::from_iter(self.asked.iter().map(Request::unreceived).filter(|it| *it > 0));
-            let is_due =
-                open.len() < 2 - usize::from(is_capped) || open.iter().sum::<u64>() < ahead;
+            let is_due = open.iter().sum::<u64>() <= ahead;
             let (bytes, in_memory) =
                 (self.part.bytes_of(next), self.asked.iter().map(|it| it.length - it.given));
             let fits = in_memory.sum::<u64>() + bytes.end - bytes.start <= WAITING_BYTES + ahead;
@@ -135,7 +132,7 @@ impl Chunks {
     fn measure_rate(&mut self) {
         let (rate, since, count) = self.rate;
         if since.elapsed() >= RATE_SAMPLE {
-            let now = self.part.files.flow.received.load(Relaxed);
+            let now = self.part.files.flow.received();
             let sample = (now - count) as f64 / since.elapsed().as_secs_f64();
             // A gap between requests must not make the next one later still.
             self.rate = (sample.max(0.75 * rate), Instant::now(), now);
@@ -154,12 +151,10 @@ impl Part {
         received: &AtomicU64,
         give: &UnboundedSender<Result<Span, Failure>>,
     ) -> Result<(), Failure> {
-        let (bytes, asked) = (self.bytes_of(&spans), Instant::now());
+        let bytes = self.bytes_of(&spans);
         let (file, start) = (bytes.start / CHUNK_BYTES, bytes.start % CHUNK_BYTES);
         let (path, length) = (format!("{}/{file}", self.folder), bytes.end - bytes.start);
         let file_length = CHUNK_BYTES.min(self.length - file * CHUNK_BYTES);
-        let body = self.files.ask(&path, start..start + length, file_length).await?;
-        *lock(&self.latency) = asked.elapsed();
         let (mut number, mut partial) = (spans.start, None);
         let take = |mut piece: &[u8]| {
             received.fetch_add(piece.len() as u64, Relaxed);
@@ -176,7 +171,7 @@ impl Part {
                 }
             }
         };
-        self.files.read(body, length, take).await
+        self.files.read(&path, start..start + length, file_length, take).await
     }
 
     fn empty_span(&self, number: u32) -> Span {

@@ -2,20 +2,20 @@
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicI64, AtomicU64, Ordering::Relaxed};
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use headers::{ContentRange, HeaderMapExt};
 use tidecast_http::{self as http, Client, HeaderMap, Request, Response, StatusCode, header};
 use tidecast_wire::mirror::{self, BranchFile, BranchFileError, HASHES, MARKER, MARKER_PATH};
 
+use super::flow::Flow;
 use super::{Access, Mirror, MirrorError};
 use crate::{Error, HashList, Layout, MirrorFault, Name, Refusal, SinkError, index_mark, lock};
 
-/// A body is paid for in pieces of this size, so that a low cap gives an even flow.
+/// About the length of a response's head.
+const HEAD_BYTES: u64 = 400;
+/// A body that was not paid for beforehand is paid for in pieces of this size.
 const PIECE: usize = 16 << 10;
-/// How often a body that has used up its credit looks for more.
-const CREDIT_POLL: Duration = Duration::from_millis(10);
 
 /// The means of one attempt. Clones share their counts.
 #[derive(Clone)]
@@ -27,14 +27,6 @@ pub(super) struct Files {
     pub patience: Duration,
     /// Whether the last attempt may have met a cache's bad copy.
     pub doubts_caches: bool,
-}
-
-/// Counts and limits the bytes of all of a download's requests.
-#[derive(Default)]
-pub(super) struct Flow {
-    pub received: AtomicU64,
-    /// Bodies are read only while this is above zero.
-    pub credit: AtomicI64,
 }
 
 pub(super) enum Failure {
@@ -71,11 +63,8 @@ impl Files {
     pub async fn hashes(&self, owner: &Name, layout: &Layout) -> Result<HashList, Failure> {
         let path = format!("{}/{HASHES}", mirror::part_folder(owner, layout.object()));
         let (mut bytes, length) = (Vec::new(), 32 * HashList::len_of(layout) as u64);
-        let fetched = async {
-            let body = self.ask(&path, 0..length, length).await?;
-            self.read(body, length, |piece| bytes.extend_from_slice(piece)).await
-        };
-        if let Err(failure) = fetched.await {
+        let take = |piece: &[u8]| bytes.extend_from_slice(piece);
+        if let Err(failure) = self.read(&path, 0..length, length, take).await {
             let failure = self.unless_withdrawn(owner, failure).await;
             let refusal = self.refusal_in(&failure).await?;
             return Err(failure.with(refusal));
@@ -84,8 +73,42 @@ impl Files {
         proven.map_err(|_| MirrorFault::WrongBytes.into())
     }
 
-    /// Asks for a range of a file that has `length` bytes. The body starts so many bytes before the range.
-    pub async fn ask(
+    /// Gives `take` a range of a file that has `length` bytes.
+    pub async fn read(
+        &self,
+        path: &str,
+        mut range: Range<u64>,
+        length: u64,
+        mut take: impl FnMut(&[u8]),
+    ) -> Result<(), Failure> {
+        loop {
+            let slice = range.start..range.end.min(range.start.saturating_add(self.flow.slice()));
+            self.flow.pay(HEAD_BYTES + slice.end - slice.start).await;
+            let (mut response, mut at) = self.ask(path, slice.clone(), length).await?;
+            // A server that ignores ranges would begin again for each slice. It can only be read slowly.
+            let ignores_ranges = response.status() == StatusCode::OK && slice != (0..length);
+            let end = if ignores_ranges { range.end } else { slice.end };
+            let is_cap_lowered = |left: u64| !ignores_ranges && left / 2 > self.flow.slice();
+            while at < end && !is_cap_lowered(end - at) {
+                let bytes = response.chunk().await?.ok_or_else(|| unexpected(&response))?;
+                for piece in bytes[..bytes.len().min((end - at) as usize)].chunks(PIECE) {
+                    if !slice.contains(&at) {
+                        self.flow.pay(piece.len() as u64).await;
+                    }
+                    self.flow.count(piece.len());
+                    take(&piece[piece.len().min(range.start.saturating_sub(at) as usize)..]);
+                    at += piece.len() as u64;
+                }
+            }
+            range.start = range.start.max(at);
+            if range.is_empty() {
+                return Ok(());
+            }
+        }
+    }
+
+    /// Also returns where in the file the body starts, which may be before the range.
+    async fn ask(
         &self,
         path: &str,
         range: Range<u64>,
@@ -95,39 +118,17 @@ impl Files {
         if range != (0..length) {
             headers.typed_insert(headers::Range::bytes(range.clone()).expect("it is not empty"));
         }
+        let asked = Instant::now();
         let response = self.get(&self.mirror.access(), path, headers).await?;
+        self.flow.note_latency(asked.elapsed());
         let (start, stated) = match response.headers().typed_get::<ContentRange>() {
             Some(part) => (part.bytes_range().map_or(0, |bytes| bytes.0), part.bytes_len()),
             None => (0, response.content_length()),
         };
         match start <= range.start && stated.is_none_or(|stated| stated == length) {
-            true => Ok((response, range.start - start)),
-            false if is_page(&response) => Err(MirrorFault::NotAMirror.into()),
-            false => Err(MirrorFault::WrongBytes.into()),
+            true => Ok((response, start)),
+            false => Err(unexpected(&response).into()),
         }
-    }
-
-    /// Gives `take` the first `length` bytes of what was [asked](Self::ask) for.
-    pub async fn read(
-        &self,
-        (mut response, skipped): (Response, u64),
-        length: u64,
-        mut take: impl FnMut(&[u8]),
-    ) -> Result<(), Failure> {
-        let (mut at, end) = (0, skipped + length);
-        while at < end {
-            let cut_short = match is_page(&response) {
-                true => MirrorFault::NotAMirror,
-                false => MirrorFault::WrongBytes,
-            };
-            let bytes = response.chunk().await?.ok_or(cut_short)?;
-            for piece in bytes[..bytes.len().min((end - at) as usize)].chunks(PIECE) {
-                self.pay_for(piece.len()).await;
-                take(&piece[piece.len().min(skipped.saturating_sub(at) as usize)..]);
-                at += piece.len() as u64;
-            }
-        }
-        Ok(())
     }
 
     /// A part that has gone may have been withdrawn, which its build's branch file then says.
@@ -188,9 +189,10 @@ impl Files {
         path: &str,
         most: usize,
     ) -> Result<Vec<u8>, Failure> {
+        self.flow.pay(2 * HEAD_BYTES).await;
         let (mut response, mut bytes) = (self.get(access, path, HeaderMap::new()).await?, vec![]);
         while let Some(more) = response.chunk().await? {
-            self.pay_for(more.len()).await;
+            self.flow.count(more.len());
             bytes.extend_from_slice(&more);
             if bytes.len() > most {
                 return Err(MirrorFault::NotAMirror.into());
@@ -227,14 +229,6 @@ impl Files {
         let retry_after =
             seconds.and_then(|it| it.to_str().ok()?.parse().ok()).map(Duration::from_secs);
         Err(Failure::Passing(Setback { fault: Some(fault), refusal: None, retry_after }))
-    }
-
-    async fn pay_for(&self, bytes: usize) {
-        while self.flow.credit.load(Relaxed) <= 0 {
-            tokio::time::sleep(CREDIT_POLL).await;
-        }
-        self.flow.credit.fetch_sub(bytes as i64, Relaxed);
-        self.flow.received.fetch_add(bytes as u64, Relaxed);
     }
 }
 
@@ -294,7 +288,11 @@ impl From<http::Error> for Failure {
     }
 }
 
-fn is_page(response: &Response) -> bool {
+/// The fault of a body that has another length than its file.
+fn unexpected(response: &Response) -> MirrorFault {
     let kind = response.headers().get(header::CONTENT_TYPE);
-    kind.is_some_and(|kind| kind.as_bytes().starts_with(b"text/html"))
+    match kind.is_some_and(|kind| kind.as_bytes().starts_with(b"text/html")) {
+        true => MirrorFault::NotAMirror,
+        false => MirrorFault::WrongBytes,
+    }
 }

@@ -7,6 +7,7 @@
 
 mod chunks;
 mod files;
+mod flow;
 mod plan;
 mod session;
 mod transfer;

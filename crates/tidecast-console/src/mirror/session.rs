@@ -3,7 +3,6 @@
 
 use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use tidecast_http::Client;
@@ -13,12 +12,13 @@ use tidecast_wire::message::LEAST_ALLOWED_BPS;
 use tidecast_wire::time::Time;
 
 use super::Mirror;
-use super::files::{Failure, Files, Flow, Setback};
+use super::files::{Failure, Files, Setback};
+use super::flow::Flow;
 use crate::control::Origin;
 use crate::line::{Claim, Place, TINY_BYTES};
 use crate::long_call::Busy;
 use crate::progress_throttle::ProgressThrottle;
-use crate::{Control, Error, Event, Line, MirrorFault, Progress, Wait};
+use crate::{Control, Error, Event, Line, MirrorFault, Progress, Wait, lock};
 
 /// How often the application's wishes are looked at.
 pub(super) const TICK: Duration = Duration::from_millis(20);
@@ -31,10 +31,6 @@ const PATIENCE: (Duration, Duration) = (Duration::from_secs(6), Duration::from_s
 /// random, so that a crowd spreads out.
 const PAUSE: (Duration, Duration) = (Duration::from_millis(500), Duration::from_secs(16));
 const LONGEST_RETRY_AFTER: Duration = Duration::from_secs(600);
-/// Credit that is not used lasts this long.
-const BURST: Duration = Duration::from_millis(250);
-/// The share of a cap that is left after the headers of TLS, TCP and IP.
-const PAYLOAD_SHARE: f64 = 0.96;
 /// What a tiny download asks of the one that has the line.
 const TINY_BPS: u64 = 10_000_000;
 
@@ -51,11 +47,9 @@ pub(super) struct Session<'a> {
     /// What it has yet to fetch, as far as it knows.
     pub bytes_left: u64,
     pub is_waiting_for_sink: bool,
-    pub is_capped: bool,
     /// The last, until an attempt gets further.
     setback: Option<Setback>,
     setbacks_in_a_row: u32,
-    last_tick: Time,
     /// When it last reported or had no need to, and the bytes received by then.
     last_news: (Time, u64),
     told: Progress,
@@ -80,10 +74,8 @@ impl<'a> Session<'a> {
             progress: Progress::default(),
             bytes_left: 0,
             is_waiting_for_sink: false,
-            is_capped: false,
             setback: None,
             setbacks_in_a_row: 0,
-            last_tick: now(),
             last_news: (now(), 0),
             told: Progress::default(),
         })
@@ -161,6 +153,11 @@ impl<'a> Session<'a> {
         let least = if self.setbacks_in_a_row == 0 { Duration::ZERO } else { PAUSE.0 };
         (self.setback, self.setbacks_in_a_row) = (Some(setback), self.setbacks_in_a_row + 1);
         self.report(None);
+        // After a sleep or a change of network, each idle connection would be as silent.
+        if setback.fault == Some(MirrorFault::Silent) {
+            lock(&self.mirror.shared).client = None;
+            self.client = self.mirror.client()?;
+        }
         let is_denied = setback.fault == Some(MirrorFault::Denied);
         loop {
             let is_renewed = !Arc::ptr_eq(&access, &self.mirror.access());
@@ -208,16 +205,15 @@ impl<'a> Session<'a> {
         if self.control.set_waiting_for_turn(hindrance == Some(Wait::Turn)) && hindrance.is_some() {
             self.report(hindrance);
         }
-        self.give_credit(cap_bps);
+        self.flow.set_cap(cap_bps);
         self.tell_progress();
-        let received = self.flow.received.load(Relaxed);
+        let received = self.flow.received();
         let has_flowed = received - self.last_news.1 >= LEAST_FLOW && self.setback.is_none();
         if wishes.paused || has_flowed {
             self.last_news = (now(), received);
         } else if now() - self.last_news.0 >= REPORT {
-            let is_spent = self.flow.credit.load(Relaxed) <= 0;
             let storage = self.is_waiting_for_sink.then_some(Wait::Storage);
-            self.report(hindrance.or(storage).or(is_spent.then_some(Wait::Cap)));
+            self.report(hindrance.or(storage).or(self.flow.is_in_debt().then_some(Wait::Cap)));
         }
         Ok(is_ready && hindrance.is_none())
     }
@@ -236,18 +232,6 @@ impl<'a> Session<'a> {
         });
     }
 
-    fn give_credit(&mut self, cap_bps: Option<u64>) {
-        self.is_capped = cap_bps.is_some();
-        let Some(cap_bps) = cap_bps else { return self.flow.credit.store(i64::MAX, Relaxed) };
-        let bytes_in = |time: Duration| PAYLOAD_SHARE * cap_bps as f64 / 8.0 * time.as_secs_f64();
-        let earned = bytes_in(now() - self.last_tick) as i64;
-        if earned > 0 {
-            self.last_tick = now();
-        }
-        let refill = |old: i64| Some(old.saturating_add(earned).min(bytes_in(BURST) as i64));
-        let _always_works = self.flow.credit.fetch_update(Relaxed, Relaxed, refill);
-    }
-
     pub fn tell_progress(&mut self) {
         let due = match std::mem::replace(&mut self.told, self.progress) == self.progress {
             true => self.throttle.poll(now()),
@@ -259,7 +243,7 @@ impl<'a> Session<'a> {
 
     /// Says why nothing comes: for a reason of the console's `own`, or else of the mirror's.
     fn report(&mut self, own: Option<Wait>) {
-        self.last_news = (now(), self.flow.received.load(Relaxed));
+        self.last_news = (now(), self.flow.received());
         if let Some(own) = own {
             return (self.events)(Event::Waiting(own));
         }

@@ -207,9 +207,9 @@ impl<'a, 'b> Transfer<'a, 'b> {
             if chunks.is_done() || !self.session.tick()? {
                 return Ok(());
             }
-            let (writers, is_capped) = (&mut self.writers, self.session.is_capped);
+            let writers = &mut self.writers;
             let step = self.session.wait(async {
-                chunks.top_up(is_capped);
+                chunks.top_up();
                 tokio::select! {
                     biased;
                     Some(written) = async { Some(writers.as_mut()?.next().await) } => Step::Written(written),

@@ -23,8 +23,10 @@ pub struct Catalogue {
     /// The oldest first.
     pub builds: Vec<Entry>,
     pub branches: BTreeMap<Name, Branch>,
-    /// When the last step signed the branch files, and for how long they count.
+    /// When the last step signed the branch files, and when they expire.
     pub signed: u64,
+    pub expires: u64,
+    /// For how long the next step's count.
     pub valid_for: u64,
 }
 
@@ -50,8 +52,8 @@ pub enum Release {
 
 impl Default for Catalogue {
     fn default() -> Self {
-        let (builds, branches, signed) = Default::default();
-        Self { builds, branches, signed, valid_for: USUAL_LIFE.as_secs() }
+        let (builds, branches, signed, expires) = Default::default();
+        Self { builds, branches, signed, expires, valid_for: USUAL_LIFE.as_secs() }
     }
 }
 
@@ -76,14 +78,11 @@ impl Catalogue {
         self.branches.values().any(|branch| branch.current(AS_LISTED) == Some(build))
     }
 
-    pub fn expires(&self) -> u64 {
-        self.signed.saturating_add(self.valid_for)
-    }
-
     /// Makes the moves and releases that are due, and returns the builds that this releases.
     pub fn settle(&mut self, now: u64) -> Vec<Name> {
         // Consoles refuse a branch file that is older than one that they have seen.
         self.signed = self.signed.max(now);
+        self.expires = now.saturating_add(self.valid_for);
         self.branches.values_mut().for_each(|branch| *branch = branch.settled(now));
         let is_due = |build: &&Entry| match build.release {
             _ if build.is_withdrawn => false,

@@ -186,7 +186,7 @@ impl Tree<'_> {
     }
 
     fn write_name(&self, name: &Name, index: Option<Vec<u8>>) -> Result<()> {
-        let (signed, expires) = (self.catalogue.signed, self.catalogue.expires());
+        let (signed, expires) = (self.catalogue.signed, self.catalogue.expires);
         let file = BranchFile { name: name.clone(), signed, expires, index };
         self.write(&mirror::name_path(name), &self.signer.sign(&file))
     }

@@ -47,9 +47,9 @@ impl Export {
             Release::At(time) => Some(time),
             Release::Held | Release::Done => None,
         });
-        let next = match moves.chain(releases).min().filter(|time| *time < catalogue.expires()) {
+        let next = match moves.chain(releases).min().filter(|time| *time < catalogue.expires) {
             Some(time) => format!("at {} to release what is due then", date(time)),
-            None => format!("before its branch files expire at {}", date(catalogue.expires())),
+            None => format!("before its branch files expire at {}", date(catalogue.expires)),
         };
         note!("Copy {} to the mirror. Run `tidecast refresh` {next}", self.public().display());
         Ok(catalogue)

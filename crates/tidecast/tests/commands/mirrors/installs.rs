@@ -119,6 +119,21 @@ fn an_install_keeps_to_its_cap_pauses_and_resumes_where_it_was_cancelled() {
 }
 
 #[test]
+fn under_a_cap_the_server_is_asked_for_a_second_of_bytes_at_a_time() {
+    with_nginx(|work| {
+        export_big(work, 20_000_000);
+        let (install, began) = (install_from(&mirror(work, ""), "big"), std::time::Instant::now());
+        install.control().set_cap(Some(1_600_000));
+        let (control, running) = start(work, install, |_| {});
+        wait_for_bytes(&control, 600_000);
+        control.cancel();
+        running.join().unwrap().unwrap_err();
+        let allowed = 200_000.0 * (began.elapsed().as_secs_f64() + 1.3);
+        assert!((400_000..allowed as u64).contains(&sent(work)));
+    });
+}
+
+#[test]
 fn a_withdrawal_ends_an_install_that_is_running() {
     with_nginx(|work| {
         export_big(work, 20_000_000);
