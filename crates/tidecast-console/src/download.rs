@@ -9,7 +9,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use rustix::process::{Resource, getrlimit};
 use tidecast_net::{KernelSockets, Network, Sockets, now};
 use tidecast_profile::FLEET_SERVER_NAME;
-use tidecast_receiver::{Client, Config, DiskSpeed, Failure};
+use tidecast_receiver::{Client, Config, DiskSpeed, Failure, HashUse};
 use tidecast_wire::message::ALPN;
 
 use crate::application::{Application, Jobs};
@@ -442,6 +442,10 @@ impl Download {
             if let Some(part) = &self.installed {
                 client.have_installed(part.clone());
             }
+            // A part is named by its hash, so it has no later version.
+            if !self.options.name.is_part() {
+                client.use_hashes_for(HashUse::Hotfixes);
+            }
             if self.hurries_all_wanted {
                 client.hurry_all_wanted();
             }
@@ -477,7 +481,7 @@ impl Download {
             token: token.clone(),
             name: name.clone(),
             multicast: self.settings.uses_channels,
-            hashes: true,
+            hashes: false,
             reveal_channel_keys: self.reveal_channel_keys,
             seed: rand::random(),
         }

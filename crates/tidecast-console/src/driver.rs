@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use tidecast_net::{Socket, now};
-use tidecast_receiver::{Client, DiskSpeed, LineUse, Output, Turn, WORTH_TELLING};
+use tidecast_receiver::{Client, DiskSpeed, HashUse, LineUse, Output, Turn, WORTH_TELLING};
 use tidecast_wire::message::LEAST_ALLOWED_BPS;
 use tidecast_wire::time::Time;
 
@@ -473,6 +473,7 @@ impl<'a> Driver<'a> {
                 };
                 if will_search {
                     self.client.restrain(None, true);
+                    self.client.use_hashes_for(HashUse::Search);
                 }
                 if !inventory.takes_rows {
                     self.client.stop_channels();

@@ -11,7 +11,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use tidecast_receiver::{DiskSpeed, Holdings};
-use tidecast_wire::code::{Coding, Decoded, HashList, ROW_BYTES};
+use tidecast_wire::code::{Coding, Decoded, Detail, HashList, ROW_BYTES};
 use tidecast_wire::ids::BlockIndex;
 
 use crate::disk_speed::{Doubt, SLOW_DISK, speed_of};
@@ -205,7 +205,9 @@ impl Storage {
 
     pub fn learn_hashes(&mut self, hashes: Arc<HashList>) -> Result<(), SinkError> {
         self.has_rows |= self.had_old_rows;
-        if self.takes_rows || self.has_rows {
+        let is_whole = hashes.detail() == Detail::Spans;
+        assert!(is_whole || !self.has_old_versions(), "a search needs every span's hash");
+        if is_whole && (self.takes_rows || self.has_rows) {
             self.in_scratch(|scratch| scratch.learn_hashes(&hashes))?;
         }
         self.hashes = Some(hashes);

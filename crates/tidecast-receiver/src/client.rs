@@ -40,7 +40,7 @@ pub struct Config {
     pub name: Name,
     /// Whether it may join channels.
     pub multicast: bool,
-    /// Whether the application gets [`Output::Hashes`] even if no channel is joined.
+    /// Whether the application gets the whole hash list at once. See also [`Client::use_hashes_for`].
     pub hashes: bool,
     /// Whether the application gets [`Event::Key`], which has channels' secrets.
     pub reveal_channel_keys: bool,
@@ -275,6 +275,11 @@ impl Client {
     pub fn have_rows(&mut self, symbols: &[[u32; 16]], changed: Vec<BlockIndex>) {
         self.download.have_rows(symbols, changed);
         self.due = Time::default();
+    }
+
+    /// Says what [`Output::Hashes`] is for, before [`Self::resume`].
+    pub fn use_hashes_for(&mut self, purpose: crate::HashUse) {
+        self.download.use_hashes_for(purpose);
     }
 
     /// Leaves its channel and joins no other, as the application has no room for more rows. The

@@ -7,6 +7,7 @@
 mod allowance;
 mod complaints;
 mod dispatch;
+mod hashes;
 mod key_pass;
 mod last_report;
 mod offers;
@@ -25,6 +26,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use self::dispatch::{LONGEST_RETRY, OUT_OF_TURN, dispatch};
+pub use self::hashes::HashUse;
 pub(crate) use self::key_pass::{Answer, Heard, Lacks};
 pub use self::last_report::LAST_REPORT_PATIENCE;
 use self::last_report::LastReport;
@@ -53,9 +55,6 @@ use tidecast_wire::time::Time;
 const LONGEST_SLEEP: Duration = Duration::from_millis(500);
 /// The application hears why it waits once it has had no block for this long.
 pub const WORTH_TELLING: Duration = Duration::from_secs(2);
-/// A crowd that starts together asks for its hash lists over this share of the download. A large
-/// title's list is over a megabyte, and would otherwise cost an edge more than all the keys.
-const HASHES_WITHIN: f64 = 0.3;
 
 /// What a download is for.
 pub struct Settings {
@@ -65,7 +64,7 @@ pub struct Settings {
     pub name: Name,
     /// Whether it may join channels.
     pub multicast: bool,
-    /// Whether it puts out [`Output::Hashes`] even if it joins none.
+    /// Whether it begins with [`HashUse::Search`], and not [`HashUse::Decoding`].
     pub hashes: bool,
     /// Whether it puts out [`Event::Key`].
     pub reveal_channel_keys: bool,
@@ -88,6 +87,7 @@ pub struct DownloadState {
     /// See [`Request::Hello`](tidecast_wire::message::Request::Hello).
     pub(crate) installed: Option<Name>,
     pub(crate) is_repair: bool,
+    hash_use: HashUse,
     /// The layout that the application was told.
     opened: Option<Layout>,
     transfer: Option<Transfer>,
@@ -140,6 +140,7 @@ impl DownloadState {
             reporter: Reporter::new(now, settings.seed),
             pass_reporter: Reporter::new(now, settings.seed),
             token: Token::new(&settings.token),
+            hash_use: if settings.hashes { HashUse::Search } else { HashUse::Decoding },
             settings,
             cap_bps: None,
             paused: false,
@@ -291,6 +292,7 @@ impl DownloadState {
         let transfer =
             self.transfer.insert(Transfer::new(now, layout, &offer, holdings, self.settings.seed));
         transfer.is_repair = self.is_repair;
+        transfer.fetches.choose_hashes(self.hash_use.detail(&layout));
         transfer.ledger.races_decodes = self.wanted.is_on_top;
         transfer.last_progress = self.stall.waiting_since.min(now);
         transfer.account.waiting = (now - self.started).as_secs_f64();
@@ -547,7 +549,7 @@ impl DownloadState {
     fn is_owed_data(&self) -> bool {
         // Until an edge has made an offer, it waits for the fleet and not for its turn.
         let Some(transfer) = &self.transfer else { return !self.paused };
-        let lacks_any = transfer.lacks_hashes(self.settings.hashes)
+        let lacks_any = transfer.lacks_hashes(self.hash_use == HashUse::Search)
             || !self.paused && transfer.lacks_blocks(&self.wanted);
         lacks_any && self.cap_bps != Some(0)
     }
@@ -563,8 +565,8 @@ impl DownloadState {
         self.outbox.reported.relayed |= has_relay;
         let allowed = Allowed {
             multicast: self.settings.multicast,
-            hashes: self.settings.hashes,
-            hashes_from: HASHES_WITHIN * (self.settings.seed as f64 / u64::MAX as f64),
+            hashes: self.hash_use == HashUse::Search,
+            hashes_from: self.hashes_from(),
             cap_bps: self.cap_bps,
             paused: self.paused || self.cap_bps == Some(0),
             router: self.router,

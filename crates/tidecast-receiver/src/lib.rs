@@ -37,7 +37,7 @@ pub use client::{Client, Config};
 // For the edge's load generator, whose stand-ins must load it as consoles do.
 #[doc(hidden)]
 pub use connections::{Call, Dialer, Need, Pace, Retries};
-pub use download::{DownloadState, LAST_REPORT_PATIENCE, Settings, WORTH_TELLING};
+pub use download::{DownloadState, HashUse, LAST_REPORT_PATIENCE, Settings, WORTH_TELLING};
 pub use edge_fault::EdgeFault;
 pub use event::{
     Event, MirrorFault, NoMulticast, PathEstimate, Progress, Route, Supplier, TimeSpent, Wait,

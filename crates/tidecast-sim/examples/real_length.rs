@@ -85,8 +85,11 @@ fn main() -> ExitCode {
     for (case, runs) in cases.iter().zip(runs.chunks(options.seeds as usize)) {
         println!("{}", row(case, runs));
     }
-    for ((case, seed), Figures { downloads, breaches, short_decodes, .. }) in jobs.iter().zip(&runs)
-    {
+    for ((case, seed), run) in jobs.iter().zip(&runs) {
+        let Figures { downloads, breaches, short_decodes, unicast_bytes, .. } = run;
+        if options.each {
+            println!("{case}, seed {seed}: bytes from edges for each console: {unicast_bytes:?}");
+        }
         breaches.iter().for_each(|breach| println!("{case}, seed {seed}: {breach}"));
         for download in downloads.iter().filter(|_| options.each) {
             println!(

@@ -21,6 +21,7 @@ use minicbor::{Decode, Encode};
 
 pub use self::sealing_key::{Expulsions, KEY_LIFE, SealingKey};
 use crate::catalogue::Title;
+use crate::code::Detail;
 use crate::ids::{ChannelIndex, ConsoleId, Name};
 use crate::secret::Secret;
 use crate::tagged;
@@ -123,9 +124,9 @@ pub enum Errand {
     /// The tickets that its messages ask for.
     #[n(3)]
     Tickets,
-    /// The hash list, from this span on.
+    /// The hash list or its outline, from this node on.
     #[n(4)]
-    Hashes(#[n(0)] u32),
+    Hashes(#[n(0)] u32, #[n(1)] Detail),
     /// A verdict on another token for the same identity, and a pass that goes by that.
     #[n(5)]
     Token(#[n(0)] TokenPiece),
@@ -158,7 +159,7 @@ impl Errand {
             Self::NextKey(_) => 520,
             Self::Tickets => 720,
             Self::Join => 920,
-            Self::Hashes(_) => LONGEST_REQUEST,
+            Self::Hashes(..) => LONGEST_REQUEST,
         }
     }
 }

@@ -84,9 +84,9 @@ pub enum Message<'a, Own> {
         /// The piece.
         bytes: &'a [u8],
     },
-    /// A piece of the hash list. Pieces come in order.
+    /// A piece of the hash list, or of its outline if that was asked for. Pieces come in order.
     Hashes {
-        /// The span that the first hash belongs to.
+        /// The place there of the first hash.
         first: u32,
         /// A whole number of hashes.
         bytes: &'a [u8],
@@ -171,6 +171,13 @@ pub enum Request {
     /// Sets the most at which the edge may send the hash list, in bits a second.
     #[n(12)]
     CapHashes(#[n(0)] u64),
+    /// Asks for the hash list's outline, in place of the list.
+    #[n(15)]
+    Outline {
+        /// The first of its nodes that it lacks.
+        #[n(0)]
+        from: u32,
+    },
     /// Comes before the first report to any edge but the download's first.
     #[n(14)]
     Moved(#[n(0)] Reported),

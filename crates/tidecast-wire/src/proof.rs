@@ -123,7 +123,7 @@ pub fn lone_block_hash(bytes: &[u8]) -> ObjectId {
     ObjectId(blake3::hash(bytes).into())
 }
 
-/// The level above `nodes`, which must be more than two.
+/// The level above `nodes`, which must not be the two under the root.
 pub fn level_above(nodes: &[Node]) -> Vec<Node> {
     let (pairs, unpaired) = nodes.as_chunks();
     let parents = pairs.iter().map(|[left, right]| parent_hash(left, right));

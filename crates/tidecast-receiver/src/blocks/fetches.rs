@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidecast_wire::code::{Generation, HashList};
+use tidecast_wire::code::{Detail, Generation, HashList};
 use tidecast_wire::ids::BlockIndex;
 use tidecast_wire::layout::Layout;
 use tidecast_wire::message::{MAX_FETCHES, Request};
@@ -46,6 +46,9 @@ pub(crate) struct Fetches {
     /// What that source has been told it may send.
     allowed_bps: Option<f64>,
     hashes: Hashes,
+    /// How much of the list it wants, and the bytes of that.
+    detail: Detail,
+    hash_bytes: usize,
     /// What the application's cap leaves for unicast, and the present edge's cap on the hash list.
     cap_bps: f64,
     hash_cap_bps: Option<f64>,
@@ -78,6 +81,8 @@ impl Fetches {
             recent: Default::default(),
             allowed_bps: None,
             hashes: Hashes::Partial(Vec::new(), false),
+            detail: Detail::Spans,
+            hash_bytes: HashList::len_of(&layout) * size_of::<Node>(),
             cap_bps: f64::MAX,
             hash_cap_bps: None,
             last_piece: None,
@@ -98,9 +103,14 @@ impl Fetches {
         self.last_piece
     }
 
-    pub fn first_lacking_hash(&self) -> Option<u32> {
+    /// Must come before it asks for any.
+    pub fn choose_hashes(&mut self, detail: Detail) {
+        (self.detail, self.hash_bytes) = (detail, detail.len_of(&self.layout) * size_of::<Node>());
+    }
+
+    pub fn first_lacking_hash(&self) -> Option<(u32, Detail)> {
         let Hashes::Partial(bytes, _) = &self.hashes else { return None };
-        Some((bytes.len() / size_of::<Node>()) as u32)
+        Some(((bytes.len() / size_of::<Node>()) as u32, self.detail))
     }
 
     pub fn has_hashes(&self) -> bool {
@@ -110,7 +120,7 @@ impl Fetches {
     /// The bytes of the hash list that it has asked for, and that are still to come.
     pub fn awaited_hash_bytes(&self) -> usize {
         let Hashes::Partial(bytes, true) = &self.hashes else { return 0 };
-        HashList::len_of(&self.layout) * size_of::<Node>() - bytes.len()
+        self.hash_bytes - bytes.len()
     }
 
     /// Keeps the hash list within what the application's cap leaves for unicast. An edge sends no
@@ -228,10 +238,14 @@ impl Fetches {
     pub fn ask_for_hashes(&mut self, outbox: &mut Outbox) -> Option<Arc<HashList>> {
         let Hashes::Partial(bytes, is_asked @ false) = &mut self.hashes else { return None };
         *is_asked = true;
-        if HashList::len_of(&self.layout) == 0 {
+        if self.hash_bytes == 0 {
             return self.hear_hashes(Time::default(), 0, &[]).ok().flatten();
         }
-        outbox.send(Request::Hashes { from: (bytes.len() / size_of::<Node>()) as u32 });
+        let from = (bytes.len() / size_of::<Node>()) as u32;
+        outbox.send(match self.detail {
+            Detail::Spans => Request::Hashes { from },
+            Detail::Outline => Request::Outline { from },
+        });
         None
     }
 
@@ -305,13 +319,13 @@ impl Fetches {
         let known = bytes.len().checked_sub(first as usize * size_of::<Node>());
         let known = known.ok_or(EdgeFault("sent the hash list out of order"))?;
         bytes.extend_from_slice(piece.get(known..).unwrap_or_default());
-        let is_partial = bytes.len() < HashList::len_of(&self.layout) * size_of::<Node>();
+        let is_partial = bytes.len() < self.hash_bytes;
         self.last_piece = is_partial.then_some(now);
         if is_partial {
             return Ok(None);
         }
         let nodes = std::mem::take(bytes).as_chunks().0.to_vec();
-        let list = HashList::prove(&self.layout, nodes)
+        let list = HashList::prove_in(self.detail, &self.layout, nodes)
             .map_err(|_| EdgeFault("sent a hash list that is not the object's"))?;
         self.hashes = Hashes::Whole;
         Ok(Some(Arc::new(list)))

@@ -183,7 +183,7 @@ impl PassHolder {
         let asked = self.outstanding.remove(at).expect("it has just been found");
         let (edge, is_join) = (asked.edge, asked.errand == Errand::Join);
         self.turned_down = 0;
-        let is_visit = !matches!(asked.errand, Errand::Hashes(_) | Errand::Token(_));
+        let is_visit = !matches!(asked.errand, Errand::Hashes(..) | Errand::Token(_));
         self.lane_of(&asked.errand).answered(edge);
         if is_visit {
             let before = self.host.replace((edge, now)).map(|(host, _)| host);
@@ -387,7 +387,7 @@ impl PassHolder {
         lacks: &Lacks,
         dialer: &mut Dialer,
     ) -> Option<(SocketAddr, Errand)> {
-        let Some(from) = lacks.hashes_from.filter(|_| !dialer.is_outage()) else {
+        let Some((from, detail)) = lacks.hashes_from.filter(|_| !dialer.is_outage()) else {
             // Most of a crowd soon has connections again, and is left the time for that.
             self.hashes.rest_until(now + STALL.mul_f64(1.0 + self.turn));
             return None;
@@ -400,7 +400,7 @@ impl PassHolder {
         self.hashes.follow(&self.visits);
         let edge = self.round.edge_for(now, &self.hashes, true, dialer)?;
         self.hashes.sent(now, edge);
-        Some((edge, Errand::Hashes(from)))
+        Some((edge, Errand::Hashes(from, detail)))
     }
 
     fn next_token(
@@ -456,7 +456,7 @@ impl PassHolder {
 
     fn lane_of(&mut self, errand: &Errand) -> &mut Lane {
         match errand {
-            Errand::Hashes(_) => &mut self.hashes,
+            Errand::Hashes(..) => &mut self.hashes,
             Errand::Token(_) => &mut self.tokens,
             _ => &mut self.visits,
         }

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use tidecast_wire::code::Detail;
 use tidecast_wire::ids::ChannelIndex;
 use tidecast_wire::key_pass::{Errand, KeyPass};
 use tidecast_wire::message::{
@@ -27,7 +28,7 @@ pub(crate) struct Lacks {
     /// When it asked for tickets, if it has had none since.
     pub tickets_since: Option<Time>,
     /// The first span whose hash it lacks, if it has rows to prove and only its pass to get that with.
-    pub hashes_from: Option<u32>,
+    pub hashes_from: Option<(u32, Detail)>,
     /// If it is complete, until when it tries to get itself counted.
     pub count_by: Option<Time>,
 }
@@ -81,7 +82,7 @@ impl DownloadState {
 
     /// The encoded messages that go with an errand. They are what it would say on a connection.
     pub(crate) fn messages_for(&mut self, now: Time, errand: &Errand) -> Vec<u8> {
-        let is_visit = !matches!(errand, Errand::Leave | Errand::Hashes(_) | Errand::Token(_));
+        let is_visit = !matches!(errand, Errand::Leave | Errand::Hashes(..) | Errand::Token(_));
         let Some(transfer) = self.transfer.as_ref().filter(|_| is_visit) else { return Vec::new() };
         let mut said = Outbox::default();
         said.connected = true;

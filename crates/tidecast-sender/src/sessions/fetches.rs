@@ -1,12 +1,12 @@
 //! The hash list and the blocks that one console is waiting for by unicast.
 
 use std::collections::VecDeque;
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 use std::task::Poll;
 use std::time::Duration;
 
-use tidecast_wire::code::HashList;
+use tidecast_wire::code::{Detail, HashList};
 use tidecast_wire::ids::BlockIndex;
 use tidecast_wire::message::{LEAST_ALLOWED_BPS, MAX_FETCHES, Notice, ToConsole};
 use tidecast_wire::pacer::{Pacer, time_to_send};
@@ -32,8 +32,7 @@ const RATIONED_BPS: u64 = 1_000_000;
 
 pub(super) struct Fetches {
     copy: CopyId,
-    /// The next span of the hash list to send, and the read of that list once it has begun.
-    hashes: Option<(usize, Option<Read<Arc<HashList>>>)>,
+    hashes: Option<Hashes>,
     /// Each block, and its read if it was not in memory.
     blocks: VecDeque<(BlockIndex, Option<Read<Arc<ProvenBlock>>>)>,
     /// How many bytes of the first block have gone.
@@ -58,6 +57,14 @@ pub(super) struct Fetches {
     pacer: Pacer,
     /// How late its next turn may be. Turns grow to cover that, or its rate would fall.
     pub delay: Duration,
+}
+
+/// The hash list, or its outline, as it is being sent.
+struct Hashes {
+    detail: Detail,
+    unsent: Range<u32>,
+    /// The read of the list, once that has begun.
+    read: Option<Read<Arc<HashList>>>,
 }
 
 /// What one turn sent.
@@ -181,10 +188,14 @@ impl Fetches {
         }
     }
 
-    /// Queues the hash list from a span on, in place of any earlier request for it.
-    pub fn push_hashes(&mut self, from: u32) {
-        let from = Some(from as usize).filter(|from| *from < HashList::len_of(&self.copy.layout));
-        self.hashes = from.map(|from| (from, None));
+    /// Queues the hash list or its outline from a node on, in place of any earlier request for either.
+    pub fn push_hashes(&mut self, from: u32, detail: Detail) {
+        let unsent = from..detail.len_of(&self.copy.layout) as u32;
+        self.hashes = (!unsent.is_empty()).then_some(Hashes { detail, unsent, read: None });
+    }
+
+    pub fn cancel_hashes(&mut self) {
+        self.hashes = None;
     }
 
     /// Queues the blocks of a fetch, and says which are too many.
@@ -209,9 +220,8 @@ impl Fetches {
     pub fn quantum(&self, fair_bps: u64) -> usize {
         let bytes =
             self.rate_bps().min(fair_bps) as f64 * (QUANTUM + self.delay).as_secs_f64() / 8.0;
-        let spans = |(next, _): &(usize, _)| HashList::len_of(&self.copy.layout) - next;
         let blocks = self.blocks.iter().take(TURN_BYTES.end() / self.copy.layout.block_size() + 2);
-        let waiting = self.hashes.as_ref().map_or(0, spans) * size_of::<Node>()
+        let waiting = self.hashes.as_ref().map_or(0, |it| it.unsent.len()) * size_of::<Node>()
             + blocks.map(|(block, _)| self.copy.layout.proven_len(*block)).sum::<usize>();
         (bytes as usize).clamp(*TURN_BYTES.start(), *TURN_BYTES.end()).min(waiting - self.offset)
     }
@@ -256,14 +266,14 @@ impl Fetches {
         served: &mut Served,
         send: Tell<'_>,
     ) {
-        let Some((next, read)) = &mut self.hashes else { return };
+        let Some(Hashes { detail, unsent, read }) = &mut self.hashes else { return };
         match read.get_or_insert_with(|| store.read_hashes(&self.copy)).poll() {
             Poll::Ready(Some(list)) => {
-                let rest = &list.nodes()[*next..];
+                let rest = &list.nodes_in(*detail)[unsent.start as usize..];
                 let piece = &rest[..rest.len().min(bytes.div_ceil(size_of::<Node>()))];
-                send(ToConsole::Hashes { first: *next as u32, bytes: piece.as_flattened() });
+                send(ToConsole::Hashes { first: unsent.start, bytes: piece.as_flattened() });
                 served.hash_bytes = size_of_val(piece);
-                *next += piece.len();
+                unsent.start += piece.len() as u32;
                 if piece.len() == rest.len() {
                     self.hashes = None;
                 }
@@ -348,7 +358,7 @@ mod tests {
             fetches.allow(Time::default(), 5000);
             fetches.cap_hashes(Time::default(), 8000);
             assert_eq!(fetches.rate_bps(), 5000);
-            fetches.push_hashes(0);
+            fetches.push_hashes(0, Detail::Spans);
             assert_eq!(fetches.rate_bps(), 8000);
         }
     }

@@ -10,7 +10,7 @@ use std::task::Poll;
 use std::time::Duration;
 
 use tidecast_wire::catalogue::Title;
-use tidecast_wire::code::HashList;
+use tidecast_wire::code::{Detail, HashList};
 use tidecast_wire::key_pass::{Errand, KeyPass, KeyRequest, Terms, TokenPiece, title_mark};
 use tidecast_wire::message::{Message, Notice, ToConsole};
 use tidecast_wire::proof::Node;
@@ -145,7 +145,7 @@ impl PassHolders {
         blocks: &mut dyn Blocks,
     ) -> PassAnswer {
         let Call { request, from, context: Context { moment, .. }, .. } = call;
-        let can_wait = matches!(request.ask.errand, Errand::Hashes(_));
+        let can_wait = matches!(request.ask.errand, Errand::Hashes(..));
         if !self.pacers.afford_answer(moment.now, (&request.terms, from), can_wait) {
             return PassAnswer::AsProbe;
         }
@@ -156,7 +156,9 @@ impl PassHolders {
                 return PassAnswer::None;
             }
             Errand::Token(piece) => self.renew_token(call, piece, &mut messages),
-            Errand::Hashes(first) => self.give_hashes(call, *first, blocks, &mut messages),
+            Errand::Hashes(first, detail) => {
+                self.give_hashes(call, (*first, *detail), blocks, &mut messages)
+            }
             _ => self.visit(call, keyrings, &mut messages),
         };
         match outcome {
@@ -301,14 +303,14 @@ impl PassHolders {
     fn give_hashes(
         &mut self,
         call: Call<'_>,
-        first: u32,
+        (first, detail): (u32, Detail),
         blocks: &mut dyn Blocks,
         messages: &mut Messages,
     ) -> Result<(), Refusal> {
         let ((_, title), now) = (call.holder()?, call.context.moment.now);
         let list = self.hash_list(now, title, blocks).ok_or(Refusal::Filling)?;
         let most = messages.room.saturating_sub(HASHES_HEAD) / size_of::<Node>();
-        let rest = list.nodes().get(first as usize..).unwrap_or_default();
+        let rest = list.nodes_in(detail).get(first as usize..).unwrap_or_default();
         let piece = rest.chunks(most.max(1)).next().ok_or(Refusal::Misbehaved)?;
         // Like a handshake, it has no connection to pace it.
         if !afford_handshake(call.context.fleet_view, now, call.from) {

@@ -178,7 +178,11 @@ fn whatever_ends_a_session_ends_a_pass_and_those_that_follow_from_it() {
         renewed.shard.run_until(25_000);
         [&mut first.shard, &mut renewed.shard, &mut joining.shard].into_iter().for_each(cause);
         assert_eq!([first.show(), renewed.show(), joining.show()], [None; 3], "cause {nth}");
-        let hashes = first.holder.show(&mut first.shard, Errand::Hashes(0), &[]);
+        let hashes = first.holder.show(
+            &mut first.shard,
+            Errand::Hashes(0, tidecast_wire::code::Detail::Spans),
+            &[],
+        );
         assert!(hashes.is_none_or(|it| matches!(it.notices[..], [Notice::Refused { .. }])));
     }
 }

@@ -1,5 +1,6 @@
 //! Sums runs up as a row of a table.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tidecast_fabric::{DriveKind, GameCounters, VideoCounters};
@@ -26,7 +27,9 @@ pub struct Figures {
     pub downloads: Vec<Download>,
     /// Unicast bytes that left the edges, as a percentage of what consoles asked for.
     pub unicast_percent: f64,
-    /// The same for the relay.
+    /// Those bytes for each console, with their headers, by cause.
+    pub unicast_bytes: BTreeMap<Cause, u64>,
+    /// What `unicast_percent` is for the relay.
     pub relayed_percent: Option<f64>,
     /// The longest that a console had no block and no refusal, in seconds.
     pub silence: f64,
@@ -172,11 +175,18 @@ impl Figures {
         let both_ways = offered().chain(outcome.traffic.iter().flat_map(|second| &second.up));
         let control = both_ways.filter(|it| *it.0 == Cause::Control).map(|it| it.1.packets as f64);
         let minutes: f64 = downloads.iter().map(|it| it.seconds / 60.0).sum();
+        let is_from_edge = |cause| !matches!(cause, Cause::Channel | Cause::Relay);
+        let mut unicast_bytes = BTreeMap::new();
+        for (cause, count) in offered().filter(|it| is_from_edge(*it.0)) {
+            *unicast_bytes.entry(*cause).or_default() += count.bytes;
+        }
+        unicast_bytes.values_mut().for_each(|bytes| *bytes /= downloads.len() as u64);
         Self {
+            unicast_bytes,
             seed: scenario.seed,
             downloads,
             control_packets: control.sum::<f64>() / minutes,
-            unicast_percent: percent(|cause| !matches!(cause, Cause::Channel | Cause::Relay)),
+            unicast_percent: percent(is_from_edge),
             relayed_percent: scenario.relay_bps.map(|_| percent(|cause| cause == Cause::Relay)),
             silence: outcome.longest_silence.as_secs_f64(),
             link_gbit: 8e-9 * scenario.scale * percentile(outcome.traffic.iter().map(bytes), 95),

@@ -6,13 +6,16 @@ use std::sync::{Arc, Mutex};
 
 use super::changes::Changes;
 use super::columns::{Column, Columns, Loader, SourceRows, locked};
+use super::hash_list::Hashed;
 use super::program::{Program, Slots, TILE_CELLS, Tiles};
 use super::solver::Solver;
-use super::{Coding, Equations, Generation, HashList, ProvenSpan, ROW_BYTES, ReceivedRow, RowId};
+use super::{
+    Coding, Detail, Equations, Generation, HashList, ProvenSpan, ROW_BYTES, ReceivedRow, RowId,
+};
 use crate::ids::BlockIndex;
 use crate::layout::Layout;
 use crate::pool::Pool;
-use crate::proof::ProvenBlock;
+use crate::proof::{self, ProvenBlock};
 
 /// The most symbols that a column keeps past its source rows. More would add nothing.
 const MOST_SURPLUS: usize = 64;
@@ -56,6 +59,8 @@ impl Decoder {
     /// The same with memory that others use too. It holds none between generations.
     pub fn in_pool(layout: &Layout, hashes: Arc<HashList>, pool: Pool) -> Self {
         assert_eq!(layout.stored(), hashes.layout().stored(), "the list is of another object");
+        let details = [Detail::Spans, Detail::least_for(layout)];
+        assert!(details.contains(&hashes.detail()), "the outline is of other generations");
         Self {
             layout: *layout,
             coding: Coding::new(layout),
@@ -143,7 +148,7 @@ impl Decoder {
     /// must be started again before more is added.
     ///
     /// `spread` must call its argument on one thread or several at once, and wait for them all.
-    pub fn solve(&mut self, spread: impl FnOnce(&(dyn Fn() + Sync))) -> Result<Solved<'_>, u32> {
+    pub fn solve(&mut self, spread: impl Fn(&(dyn Fn() + Sync))) -> Result<Solved<'_>, u32> {
         let equations = &self.codes[&self.coding.rows(self.generation)];
         let encode = equations.encoder(0..self.coding.rows(self.generation));
         let (columns, short) = (Mutex::new(self.columns.iter_mut()), AtomicU32::new(0));
@@ -162,7 +167,31 @@ impl Decoder {
             return Err(rows);
         }
         let rows = self.columns.take_source_rows(self.held.len());
-        Ok(Solved { wanted: Mutex::new(self.missing_spans().collect()), decoder: self, rows })
+        let hashed = (self.hashes.detail() == Detail::Outline).then(|| self.hash(&rows, spread));
+        let wanted = Mutex::new(self.missing_spans().collect());
+        Ok(Solved { decoder: self, rows, hashed, wanted })
+    }
+
+    /// Hashes every block of the generation, since an outline proves no span without its neighbours.
+    fn hash(&self, rows: &SourceRows, spread: impl Fn(&(dyn Fn() + Sync))) -> Hashed {
+        let Self { layout, coding, .. } = self;
+        let spans = Mutex::new(coding.spans_of(self.generation));
+        let leaves = Mutex::new(BTreeMap::new());
+        spread(&|| {
+            let mut workspace = locked(&self.workspaces).pop().unwrap_or_default();
+            workspace.block.resize(layout.block_size(), 0);
+            let mut leaf = |block| {
+                let bytes = &mut workspace.block[..layout.block_len(block)];
+                rows.gather(coding.rows_of(block).start as usize, bytes);
+                proof::leaf_hash(layout, block, bytes)
+            };
+            while let Some(span) = { locked(&spans).next() } {
+                let found = coding.blocks_in(span).map(&mut leaf).collect();
+                locked(&leaves).insert(span, found);
+            }
+            locked(&self.workspaces).push(workspace);
+        });
+        Hashed::new(std::mem::take(&mut locked(&leaves)), coding.spans())
     }
 
     /// After a solve that fell short, rows that are worth as much as those that were added. The columns
@@ -191,7 +220,9 @@ impl Decoder {
 /// A generation that is solved but not yet proven. Threads may share it, each with its own spans.
 pub struct Solved<'a> {
     decoder: &'a Decoder,
+    /// Nothing writes them, so they are still the bytes that were `hashed`.
     rows: SourceRows,
+    hashed: Option<Hashed>,
     /// The missing spans that have not been released.
     wanted: Mutex<BTreeSet<u32>>,
 }
@@ -213,7 +244,10 @@ impl Solved<'_> {
         let (bytes, first) = (&mut buffer[..self.span_len(span)], coding.blocks_in(span).start);
         assert_eq!(coding.generation_of(first), self.decoder.generation, "the span is another's");
         self.rows.gather(coding.rows_of(first).start as usize, bytes);
-        hashes.prove_span(span, bytes)
+        match &self.hashed {
+            Some(hashed) => hashes.prove_hashed(span, bytes, hashed),
+            None => hashes.prove_span(span, bytes),
+        }
     }
 
     /// Says that one of [`Self::spans`] is not needed again. Memory goes back to the pool as soon
@@ -243,6 +277,8 @@ struct Workspace {
     /// The rows that the solver is prepared for. Without loss, every column has the same.
     solved: Vec<RowId>,
     slots: Slots,
+    /// A block that is being hashed.
+    block: Vec<u8>,
 }
 
 impl Workspace {

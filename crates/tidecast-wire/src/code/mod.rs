@@ -12,6 +12,7 @@ mod decoder;
 mod equations;
 mod fingerprint;
 mod hash_list;
+mod outline;
 mod precoder;
 mod program;
 mod row;
@@ -23,7 +24,7 @@ pub use columns::Loader;
 pub use decoder::{Decoded, Decoder, Solved};
 pub use equations::Equations;
 pub(crate) use fingerprint::fingerprint;
-pub use hash_list::{HashList, ProvenSpan, WrongHashList};
+pub use hash_list::{Detail, HashList, ProvenSpan, WrongHashList};
 pub use precoder::{Precoded, Precoder};
 pub use row::{CodedObject, CodedRow, ReceivedRow, Rotten, RowCheck, RowSum, push_rows};
 

@@ -1,5 +1,6 @@
 use super::*;
 use crate::catalogue::{Catalogue, Epoch};
+use crate::code::Detail;
 use crate::time::TimeOfDay;
 
 const MADE: u64 = 1_000_000;
@@ -84,7 +85,7 @@ fn a_request_ends_within_a_minute_and_a_pass_after_ten() {
 
 #[test]
 fn no_answer_is_longer_than_its_request() {
-    for errand in [Errand::Leave, Errand::News, Errand::Join, Errand::Hashes(0)] {
+    for errand in [Errand::Leave, Errand::News, Errand::Join, Errand::Hashes(0, Detail::Spans)] {
         let (request, _) = pass("den").request(&ask(errand), [0; 3]);
         let reply = reply_to(&request).unwrap();
         let answers = (0..1500).filter_map(|len| reply.seal(FleetTime::default(), &vec![0; len]));
@@ -99,7 +100,7 @@ fn the_longest_names_leave_every_request_shorter_than_a_handshake() {
     let pass = KeyPass::new(&terms, &key(1), MADE);
     let bytes = vec![0; pass.room_for_token()];
     let piece = TokenPiece { length: u16::MAX, offset: u16::MAX, bytes };
-    for errand in [Errand::Join, Errand::Hashes(u32::MAX), Errand::Token(piece)] {
+    for errand in [Errand::Join, Errand::Hashes(u32::MAX, Detail::Outline), Errand::Token(piece)] {
         let ask = Ask { download: u32::MAX, serial: u32::MAX, age: u16::MAX, ..ask(errand) };
         let (request, _) = pass.request(&ask, [0; 3]);
         assert!(request.len() <= LONGEST_REQUEST && reply_to(&request).is_some());

@@ -29,6 +29,22 @@ fn get_names_the_files_that_it_keeps_and_replaces_another_game_only_on_request()
     assert!(repair.printed().contains("kept as \"main.pak.yours-1\""), "{}", repair.printed());
 }
 
+#[test]
+fn a_folder_takes_only_an_outline_of_its_hash_list_and_none_without_channels() {
+    let (work, _up) = Workdir::with_fleet();
+    fs::create_dir(work.path("long")).unwrap();
+    work.write("long/main.pak", 51_000_000);
+    work.run("publish --fleet fleet long --name long");
+    for multicast in [true, false] {
+        let install = install_of(Options { multicast, ..options_of(&work, "long") });
+        let download = install.run(work.path("game"), &mut |_| {}).unwrap().download;
+        // The list has 195 nodes. Generations of 98 and 97 spans have 3 and 6 in the outline.
+        assert_eq!(download.hash_bytes, if multicast { 9 * 32 } else { 0 }, "{download:?}");
+        assert_holds(&work, "long");
+        fs::remove_dir_all(work.path("game")).unwrap();
+    }
+}
+
 /// Publishes `fix-1` and `fix-2`, which differ only in `code`.
 fn publish_a_hotfix(work: &Workdir) {
     fs::create_dir(work.path("fix")).unwrap();

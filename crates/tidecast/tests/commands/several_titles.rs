@@ -81,6 +81,8 @@ fn wanted_ranges_come_first_while_channels_go_on() {
 fn the_hash_list_comes_no_faster_than_the_cap() {
     let (work, _up) = Workdir::with_fleet();
     work.publish("patch", 40_000_000);
+    // An old version is searched before anything else comes, which takes the whole list.
+    work.write("patch.copy", 1_000_000);
     let (line, began) = (Line::new(), Instant::now());
     line.set_cap(Some(8000));
     let patch = start(&work, download_of(&work, "patch").on_line(&line), "patch");

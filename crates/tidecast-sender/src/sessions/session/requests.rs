@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use tidecast_wire::catalogue::KEY_LEAD;
+use tidecast_wire::code::Detail;
 use tidecast_wire::frame::Frame;
 use tidecast_wire::ids::ChannelIndex;
 use tidecast_wire::message::{
@@ -54,7 +55,10 @@ impl Session {
             Message::Own(Request::ReportInterval(interval)) => {
                 self.contact.expect_reports(interval)
             }
-            Message::Own(Request::Hashes { from }) => self.fetches.push_hashes(from),
+            Message::Own(Request::Hashes { from }) => self.fetches.push_hashes(from, Detail::Spans),
+            Message::Own(Request::Outline { from }) => {
+                self.fetches.push_hashes(from, Detail::Outline)
+            }
             Message::Own(Request::CapHashes(bps)) => self.fetches.cap_hashes(now, bps),
             Message::Own(Request::Fetch(blocks)) => self.fetches.push_all(blocks, tell)?,
             Message::Own(Request::Relay(RelayRequest::Name { current, https, by_choice })) => {

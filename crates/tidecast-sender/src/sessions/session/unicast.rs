@@ -17,7 +17,7 @@ impl Session {
         let has_sent = std::mem::take(&mut self.turn.has_sent);
         if has_sent {
             self.fetches.cancel();
-            self.fetches.push_hashes(u32::MAX);
+            self.fetches.cancel_hashes();
             self.turn.owed_bits = 0;
         }
         has_sent
