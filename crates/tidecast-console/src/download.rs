@@ -443,7 +443,7 @@ impl Download {
                 client.have_installed(part.clone());
             }
             // A part is named by its hash, so it has no later version.
-            if !self.options.name.is_part() {
+            if !self.order.name.is_part() {
                 client.use_hashes_for(HashUse::Hotfixes);
             }
             if self.hurries_all_wanted {
