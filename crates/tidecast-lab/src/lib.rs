@@ -4,6 +4,7 @@
 //! whole consoles, each as a process of its own. They are this same program, which must hand their
 //! arguments to [`child_main`]. One machine is simply a list of one host.
 
+mod as_json;
 mod bundle;
 mod child;
 mod clock;

@@ -19,25 +19,11 @@ use crate::usage::cores;
 /// Where the copy is.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct PrecodedCopy {
-    #[serde(with = "as_json")]
+    #[serde(with = "crate::as_json")]
     pub layout: Layout,
     pub path: PathBuf,
     /// The share of its generations that are not all zeros.
     pub filled: f64,
-}
-
-/// A layout leaves out a field that has its default, which the lab's compact format has no way to say.
-mod as_json {
-    use serde::{Deserialize, Deserializer, Serializer, de, ser};
-    use tidecast_wire::layout::Layout;
-
-    pub fn serialize<S: Serializer>(layout: &Layout, to: S) -> Result<S::Ok, S::Error> {
-        to.serialize_str(&serde_json::to_string(layout).map_err(ser::Error::custom)?)
-    }
-
-    pub fn deserialize<'a, D: Deserializer<'a>>(from: D) -> Result<Layout, D::Error> {
-        serde_json::from_str(&String::deserialize(from)?).map_err(de::Error::custom)
-    }
 }
 
 /// The copy, mapped so that all processes share its pages.

@@ -92,6 +92,7 @@ impl LogEntry {
 /// All that a console is told.
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) struct ConsoleSetup {
+    #[serde(with = "crate::as_json")]
     pub profile: ConsoleProfile,
     pub token: String,
     pub object: Name,
