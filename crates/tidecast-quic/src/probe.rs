@@ -9,6 +9,9 @@ use tidecast_wire::refusal::Refusal;
 
 /// The shortest probe, which says nothing of its sender. Relays are asked with it.
 pub const PROBE: &[u8] = b"\xc0\x1a\x1a\x1a\x1a\0\0tidecast/1?";
+/// A probe that says more begins with this. An edge of 0.6 answers no longer form of the shortest. It takes this for a
+/// key pass that has failed, and answers that as a probe.
+const LONG_PROBE: &[u8] = b"\xc0\x1a\x1a\x1a\x1a\0\0k?tidecast/";
 /// An answer has this, and then a byte of its own.
 const STEM: &[u8] = PROBE.split_at(PROBE.len() - 1).0;
 
@@ -48,13 +51,15 @@ impl Probe {
 
     /// The datagram that asks.
     pub fn to_datagram(self) -> Vec<u8> {
-        [PROBE, &self.to_bytes()].concat()
+        [LONG_PROBE, &self.to_bytes()].concat()
     }
 
     /// What a datagram says, if it is a probe. Bytes that a later version may add are ignored.
     pub fn from_datagram(datagram: &[u8]) -> Option<Self> {
-        let said = datagram.strip_prefix(PROBE)?.first_chunk();
-        Some(said.copied().map(Self::from_bytes).unwrap_or_default())
+        match datagram.strip_prefix(LONG_PROBE) {
+            Some(said) => said.first_chunk().copied().map(Self::from_bytes),
+            None => datagram.starts_with(PROBE).then(Self::default),
+        }
     }
 }
 
@@ -119,7 +124,7 @@ impl Availability {
 
 /// Whether a datagram starts like a probe or an answer to one.
 pub fn is_probe_or_answer(datagram: &[u8]) -> bool {
-    datagram.starts_with(STEM)
+    datagram.starts_with(STEM) || datagram.starts_with(LONG_PROBE)
 }
 
 #[cfg(test)]

@@ -14,7 +14,7 @@ use nix::libc::{in_addr, in_pktinfo};
 use nix::sys::socket::{ControlMessage, MsgFlags, SockaddrIn, sendmsg, setsockopt, sockopt};
 use tidecast_net::now;
 use tidecast_net::udp::{self, Reader};
-use tidecast_quic::{Arrival, Availability, DATA_BYTES, Endpoint, PROBE};
+use tidecast_quic::{Arrival, Availability, DATA_BYTES, Endpoint};
 use tidecast_receiver::{Call, Dialer, Need, Pace};
 use tidecast_trust::FLEET_SERVER_NAME;
 use tidecast_wire::time::Time;
@@ -149,7 +149,10 @@ impl<'a> Crowd<'a> {
         seeker.dialer.set_need(now, Some(Need::Connection));
         while let Some(call) = seeker.dialer.dial(now, Pace::Steady) {
             match call {
-                Call::Probe(edge) => send_from(&self.socket, address_of(console), edge, PROBE)?,
+                Call::Probe(edge) => {
+                    let probe = seeker.dialer.probe(now).to_datagram();
+                    send_from(&self.socket, address_of(console), edge, &probe)?
+                }
                 Call::Handshake(_) if seeker.is_shaking_hands => {}
                 Call::Handshake(edge) => {
                     seeker.is_shaking_hands = true;

@@ -377,9 +377,6 @@ impl Connections {
             };
             match self.dialer.dial(now, pace) {
                 Some(Call::Handshake(edge)) => self.shake_hands(now, edge),
-                Some(Call::Probe(edge)) if self.dialer.probes_as_of_old(edge) => {
-                    self.endpoint.send_bare(edge, tidecast_quic::PROBE.to_vec())
-                }
                 Some(Call::Probe(edge)) => self.endpoint.probe(edge, self.dialer.probe(now)),
                 None => return,
             }

@@ -113,8 +113,6 @@ struct Edge {
     /// Whether it gets no turn for that. It may be renewed or upgraded, so it misses only one round.
     is_shunned: bool,
     has_bad_tunnel: bool,
-    /// Whether its last probe was a long one, sent from a queue, and has had no answer.
-    owes_answer: bool,
 }
 
 struct Search {
@@ -171,7 +169,6 @@ impl Dialer {
             if self.edge(address).is_none() && self.edges.len() < MAX_EDGES {
                 let (dialled, answered, rejected, is_shunned, has_bad_tunnel) = Default::default();
                 self.edges.push(Edge {
-                    owes_answer: false,
                     address,
                     dialled,
                     answered,
@@ -239,14 +236,6 @@ impl Dialer {
     /// What to say in a probe that [`Self::dial`] has called for.
     pub fn probe(&mut self, now: Time) -> Probe {
         Probe { has_turn: !self.turn.ask_for_one(now), ..self.standing(now) }
-    }
-
-    /// Whether this probe is to be the shortest, which is the only kind that an edge of 0.6 answers. That may have room.
-    pub fn probes_as_of_old(&mut self, address: SocketAddr) -> bool {
-        let Some(index) = self.edge(address).filter(|_| self.is_queueing) else { return false };
-        let edge = &mut self.edges[index];
-        edge.owes_answer = !edge.owes_answer;
-        !edge.owes_answer
     }
 
     /// The next call that is due.
@@ -368,7 +357,7 @@ impl Dialer {
         availability: Availability,
     ) -> Option<Duration> {
         let index = self.edge(address)?;
-        (self.last_answer, self.edges[index].owes_answer) = (Some((index, now)), false);
+        self.last_answer = Some((index, now));
         let is_back = self.is_outage() && self.silence >= LONGEST_SILENCE;
         let search = self.search.as_mut()?;
         search.last_answer = Some(now);
