@@ -12,7 +12,7 @@
 
 A name's file holds the index itself, so a check for updates is one request. Parts are under their build's name, so that a platform can guard a build, or purge it, by one prefix.
 
-S3 answers 403 for a file that it lacks, and so does an expired URL. The first calls for another route and the second for a wait, and a wrong guess costs a full download or waits for ever. So every mirror has a marker file, and a failure speaks of one title only if the marker still comes.
+S3 answers 403 for a file that it lacks, and so does an expired URL. The first calls for another route and the second for a wait, and a wrong guess costs a full download or waits for ever. So the mirror has a marker file, and so does each build's folder. A failure speaks of one file only if the marker beside it still comes. With only the first marker, a rollback waited for ever for a patch that had been released only at a fleet.
 
 ## Where the mirror joins a download
 

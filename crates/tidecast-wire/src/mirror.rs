@@ -4,6 +4,7 @@
 //! |---|---|
 //! | [`MARKER_PATH`] | [`MARKER`] |
 //! | `names/NAME` | The [`BranchFile`] of a branch, a build or a preview. Only these ever change |
+//! | `titles/BUILD/tidecast-mirror` | [`MARKER`] again, which tells a missing patch from a build that is denied |
 //! | `titles/BUILD/HASH/hashes` | The [hash list](crate::code::HashList) of a part |
 //! | `titles/BUILD/HASH/N` | Its bytes from `N` times [`CHUNK_BYTES`] |
 
@@ -119,6 +120,11 @@ impl fmt::Display for MirrorKey {
 /// Where the branch file of a name is.
 pub fn name_path(name: &Name) -> String {
     format!("{NAMES}/{}", file_name(name))
+}
+
+/// Where a build's own marker is.
+pub fn build_marker_path(build: &Name) -> String {
+    format!("{TITLES}/{}/{MARKER_PATH}", file_name(build))
 }
 
 /// The folder of one of a build's parts.

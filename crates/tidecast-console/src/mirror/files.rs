@@ -66,6 +66,11 @@ impl Files {
         let take = |piece: &[u8]| bytes.extend_from_slice(piece);
         if let Err(failure) = self.read(&path, 0..length, length, take).await {
             let failure = self.unless_withdrawn(owner, failure).await;
+            if failure.as_refusal().is_some()
+                && self.check_marker(&mirror::build_marker_path(owner)).await.is_ok()
+            {
+                return Err(Failure::from(MirrorFault::Missing).with(Some(Refusal::UnknownTitle)));
+            }
             let refusal = self.refusal_in(&failure).await?;
             return Err(failure.with(refusal));
         }
@@ -147,8 +152,12 @@ impl Files {
     /// What a failure says of one title. It says nothing if the mirror does not give its marker either.
     async fn refusal_in(&self, failure: &Failure) -> Result<Option<Refusal>, Failure> {
         let Some(refusal) = failure.as_refusal() else { return Ok(None) };
-        match self.small_file(&self.mirror.access(), MARKER_PATH, MARKER.len()).await {
-            Ok(marker) if marker == MARKER => Ok(Some(refusal)),
+        self.check_marker(MARKER_PATH).await.map(|()| Some(refusal))
+    }
+
+    async fn check_marker(&self, path: &str) -> Result<(), Failure> {
+        match self.small_file(&self.mirror.access(), path, MARKER.len()).await {
+            Ok(marker) if marker == MARKER => Ok(()),
             Ok(_) | Err(Failure::Passing(Setback { fault: Some(MirrorFault::Missing), .. })) => {
                 Err(MirrorFault::NotAMirror.into())
             }

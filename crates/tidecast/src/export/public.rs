@@ -56,7 +56,7 @@ pub fn update(export: &Export, catalogue: &Catalogue, signer: &MirrorSigner) -> 
     [NAMES, TITLES].iter().try_for_each(|it| fs::create_dir_all(tree.root.join(it)))?;
     let names = names(catalogue);
     tree.take_down(&names)?;
-    tree.write(MARKER_PATH, MARKER)?;
+    tree.write_marker(MARKER_PATH)?;
     let (mut indexes, mut first_error) = (BTreeMap::new(), Ok(()));
     for build in &catalogue.builds {
         match tree.add_parts(export, build).with_context(|| format!("can't export {}", build.name))
@@ -142,6 +142,9 @@ impl Tree<'_> {
         for (part, file) in bundle.parts().iter().filter(|(part, _)| is_public(part)) {
             self.add_part(part, file).with_context(|| format!("can't copy {}", file.display()))?;
         }
+        if !build.is_withdrawn {
+            self.write_marker(&mirror::build_marker_path(&build.name))?;
+        }
         Ok(Some(bundle.index))
     }
 
@@ -189,6 +192,11 @@ impl Tree<'_> {
         let (signed, expires) = (self.catalogue.signed, self.catalogue.expires);
         let file = BranchFile { name: name.clone(), signed, expires, index };
         self.write(&mirror::name_path(name), &self.signer.sign(&file))
+    }
+
+    fn write_marker(&self, path: &str) -> Result<()> {
+        let is_there = fs::read(self.root.join(path)).is_ok_and(|bytes| bytes == MARKER);
+        if is_there { Ok(()) } else { self.write(path, MARKER) }
     }
 
     fn write(&self, path: &str, bytes: &[u8]) -> Result<()> {

@@ -234,6 +234,20 @@ fn an_install_goes_through_the_proxy_that_the_environment_names() {
 }
 
 #[test]
+fn a_rollback_does_without_a_patch_that_is_denied_because_the_mirror_never_had_it() {
+    with_nginx(|work| {
+        export(work, 1, "");
+        work.run("branch set --export x live game-1");
+        work.tool("cp", &["-r", "x/public", "copy"]);
+        export(work, 2, "");
+        work.run(&get(work, "game-2", ""));
+        work.run(&get(work, "live", "bucket"));
+        assert_installed(work, 1);
+        assert!(requests(work).iter().any(|line| line.starts_with("443 403")));
+    });
+}
+
+#[test]
 fn a_bucket_serves_an_export_and_a_patch_that_it_lacks_is_done_without() {
     in_private_network(|| {
         let work = &Workdir::new();

@@ -35,6 +35,8 @@ http {
   server {
     listen 127.0.0.1:80; listen 127.0.0.1:443 ssl;
     location /copy/ { alias copy/; }
+    location /bucket/ { alias copy/; error_page 404 = @denied; }
+    location @denied { return 403; }
     location /whole/ { alias x/public/; max_ranges 0; }
     location /signed/ {
       alias x/public/; secure_link $arg_md5,$arg_expires; secure_link_md5 secret;
