@@ -2,65 +2,73 @@
 
 use std::time::Duration;
 
-use tidecast_wire::crowding::{PathReport, SETTLING, Testimony, Trial, WORSE};
+use tidecast_wire::crowding::{CALM_BEAT, SLOT, Sample};
 use tidecast_wire::message::Measurements;
 use tidecast_wire::pacer::Pacer;
 use tidecast_wire::time::Time;
 
-use crate::policy::Tried;
+use crate::membership::Trouble;
 use crate::transfer::Transfer;
-use crate::tuning::SILENCE;
 
-/// Each kind of news goes early this often at most, with bursts of up to the second. That bounds what a bad line costs its edge.
-const RATION: (Duration, Duration) = (Duration::from_secs(6), Duration::from_secs(60));
+/// News of its line goes early this often at most, with bursts of up to the second.
+const LINE_RATION: (Duration, Duration) = (Duration::from_secs(6), Duration::from_secs(60));
+/// A line is news again once what was told of it is less than this share.
+const OUTGROWN: f64 = 0.75;
+/// Samples of so many slots of a new trouble go at once, if the ration allows.
+const FIRST_SLOTS: u32 = 3;
+/// A witness sends one sample for each beat in the long run, and saves up this many.
+const SAVED_SAMPLES: u32 = 9;
 
 #[derive(Default)]
 pub(crate) struct LinkNews {
-    last_report: Time,
-    told_trial: Option<Tried>,
     line: Pacer,
-    /// For mild trouble and for severe, so that the one can't use up the other's ration.
-    trouble: [Pacer; 2],
+    samples: Pacer,
+    /// The last slot that has been sent or passed over.
+    slot: u64,
 }
 
 impl LinkNews {
-    pub fn is_due(&mut self, now: Time, transfer: &Transfer, told: Measurements) -> bool {
-        if transfer.breaker.is_open() {
+    /// Whether a short link, which is divided by its consoles' lines, should hear of this one's.
+    pub fn has_line_news(&mut self, now: Time, transfer: &Transfer, told: Measurements) -> bool {
+        if transfer.breaker.is_open() || !transfer.status.advice.is_short {
             return false;
         }
-        let path = transfer.path_report();
-        // A short link is divided by its consoles' lines.
+        let has_found_line = transfer.path_report().has_found_line;
         let has_outgrown =
-            WORSE * transfer.joined_bps() > told.line_bps.max(told.channel_bps) as f64;
-        let is_line_news =
-            path.has_found_line != told.path.has_found_line || path.has_found_line && has_outgrown;
-        transfer.last_trial().is_some_and(|it| it.is_news && Some(it) != self.told_trial)
-            || transfer.status.advice.is_short
-                && is_line_news
-                && self.line.try_spend(now, RATION.0, RATION.1)
-            || self.is_trouble_news(now, transfer, path, told.path)
+            OUTGROWN * transfer.joined_bps() > told.line_bps.max(told.channel_bps) as f64;
+        let is_news = has_found_line != told.path.has_found_line || has_found_line && has_outgrown;
+        is_news && self.line.try_spend(now, LINE_RATION.0, LINE_RATION.1)
     }
 
-    /// Notes that a report is going, and returns any trial that it should tell of.
-    pub fn note_report(&mut self, now: Time, transfer: &Transfer) -> Option<Trial> {
-        self.last_report = now;
-        let tried = transfer.last_trial();
-        tried.filter(|_| std::mem::replace(&mut self.told_trial, tried) != tried)?.trial
+    /// Whether [`Self::take_sample`] has one.
+    pub fn has_sample(&self, now: Time, transfer: &Transfer) -> bool {
+        self.due(now, transfer).is_some()
     }
 
-    fn is_trouble_news(
-        &mut self,
-        now: Time,
-        transfer: &Transfer,
-        path: PathReport,
-        told: PathReport,
-    ) -> bool {
-        let (Some(share), advice) = (path.trouble(), transfer.status.advice) else { return false };
-        let told = told.trouble().filter(|_| now - self.last_report < SETTLING + SILENCE);
-        let has_queue = matches!(path.testimony, Some(Testimony::Trouble { queue_ms: 1.., .. }));
-        let is_known = told.is_some() || transfer.links.is_full() && !advice.lower_effort;
-        (has_queue || advice.is_crowded && !advice.lower_effort)
-            && (!is_known || share < WORSE * WORSE * told.unwrap_or(1.0))
-            && self.trouble[usize::from(share < WORSE)].try_spend(now, RATION.0, RATION.1)
+    /// The next sample to send.
+    pub fn take_sample(&mut self, now: Time, transfer: &Transfer) -> Option<Sample> {
+        let sample = self.due(now, transfer)?.sample.clone();
+        let cost = SLOT * beat(transfer).into();
+        // It runs into no debt, so that a line that has been bad for long can still tell of a link.
+        self.samples.try_spend(now, cost, cost * SAVED_SAMPLES);
+        self.slot = sample.slot;
+        Some(sample)
     }
+
+    /// Witnesses must speak of the same slots, so they tell of a trouble's first ones and then keep to the beat.
+    fn due<'a>(&self, now: Time, transfer: &'a Transfer) -> Option<&'a Trouble> {
+        let channel = transfer.membership.granted().filter(|_| !transfer.breaker.is_open())?;
+        // A fleet that has been restored counts its slots anew.
+        let troubles = &channel.sampler.troubles;
+        let has_gone_back = troubles.back()?.sample.slot < self.slot;
+        let is_due = |it: &&Trouble| {
+            let is_first = it.slots <= FIRST_SLOTS && self.samples.free_at() <= now;
+            is_first || it.sample.slot.is_multiple_of(beat(transfer).into())
+        };
+        troubles.iter().filter(|it| has_gone_back || it.sample.slot > self.slot).find(is_due)
+    }
+}
+
+fn beat(transfer: &Transfer) -> u8 {
+    transfer.status.advice.beat.unwrap_or(CALM_BEAT).max(1)
 }

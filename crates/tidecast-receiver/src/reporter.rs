@@ -121,17 +121,28 @@ impl Reporter {
         let was_jammed = self.told.is_some_and(|told| told.jammed);
         if now >= self.next_report
             || was_jammed != transfer.breaker.is_open()
-            || self.has_news(now, transfer)
+            || self.has_changed(now, transfer)
         {
             self.report(now, transfer, outbox);
         }
+        self.send_samples(now, transfer, outbox);
     }
 
     /// Whether something can't wait for the next report. If so, a report must follow.
     pub fn has_news(&mut self, now: Time, transfer: &Transfer) -> bool {
+        self.has_changed(now, transfer) || self.link_news.has_sample(now, transfer)
+    }
+
+    fn has_changed(&mut self, now: Time, transfer: &Transfer) -> bool {
         // A layer is sent only once some member has said that it may join it.
         let needs_more = self.told.is_some_and(|told| transfer.layers_in_reach > told.layers);
-        needs_more || self.link_news.is_due(now, transfer, self.told.unwrap_or_default())
+        needs_more || self.link_news.has_line_news(now, transfer, self.told.unwrap_or_default())
+    }
+
+    fn send_samples(&mut self, now: Time, transfer: &Transfer, outbox: &mut Outbox) {
+        while let Some(sample) = self.link_news.take_sample(now, transfer) {
+            outbox.send(Request::Sample(sample));
+        }
     }
 
     pub fn report(&mut self, now: Time, transfer: &Transfer, outbox: &mut Outbox) {
@@ -157,9 +168,8 @@ impl Reporter {
         if std::mem::replace(&mut self.declared, interval) != interval {
             outbox.send(Request::ReportInterval(interval));
         }
-        let mut measurements = transfer.measurements(now);
-        measurements.path.trial = self.link_news.note_report(now, transfer);
-        outbox.send(Request::Report(*self.told.insert(measurements)));
+        outbox.send(Request::Report(*self.told.insert(transfer.measurements(now))));
+        self.send_samples(now, transfer, outbox);
         self.next_report = now + interval.mul_f32(self.rng.random_range(spread));
     }
 }

@@ -1,7 +1,5 @@
 //! Turns the edge's advice on the console's links into what rate control acts on.
 
-use rand::rngs::SmallRng;
-use rand::{Rng, SeedableRng};
 use tidecast_wire::ids::ChannelIndex;
 use tidecast_wire::message::ChannelStatus;
 use tidecast_wire::time::Time;
@@ -18,26 +16,13 @@ pub(crate) struct SharedLinks {
     pub held_until: Time,
     /// Until when a lower-effort class counts as starved.
     starved_until: Time,
-    /// Trials come at random, so that a link's consoles spread theirs with no more word from the edges.
-    /// This is how many of their mean gaps are left until the next.
-    gaps_left: f64,
     last_turn: Time,
-    rng: SmallRng,
 }
 
 impl SharedLinks {
-    pub fn new(seed: u64) -> Self {
-        let mut rng = SmallRng::seed_from_u64(!seed);
+    pub fn new() -> Self {
         let (part, held_until, starved_until, last_turn) = Default::default();
-        Self {
-            has_news: true,
-            part,
-            held_until,
-            starved_until,
-            gaps_left: rng.random(),
-            last_turn,
-            rng,
-        }
+        Self { has_news: true, part, held_until, starved_until, last_turn }
     }
 
     pub fn note_advice(&mut self) {
@@ -62,7 +47,7 @@ impl SharedLinks {
         channel: ChannelIndex,
     ) -> LinkWord {
         let (advice, open) = (status.advice, status.open(channel));
-        let elapsed = now - std::mem::replace(&mut self.last_turn, now);
+        self.last_turn = now;
         if std::mem::take(&mut self.has_news) {
             self.part = LinkPart::new(now, &advice);
         }
@@ -70,26 +55,13 @@ impl SharedLinks {
         if advice.lower_effort && self.is_full() && loss > HEAVY_LOSS {
             self.starved_until = now + DOUBT;
         }
-        let may_try =
-            channel == 0 && !advice.on_trial.is_empty() && (advice.lower_effort || !self.is_full());
-        if may_try {
-            self.gaps_left -=
-                1e3 * elapsed.as_secs_f64().min(1.0) / f64::from(advice.trial_gap_ms.max(1000));
-        }
-        let is_trial_due = self.gaps_left < 0.0;
-        if is_trial_due {
-            self.gaps_left = self.rng.random_range(0.5..1.5);
-        }
         LinkWord {
             open_bps: menu.rate(open & menu.open()),
             is_short: !menu.open().without(open).is_empty(),
             is_full: self.is_full(),
             loss,
             is_crowded: advice.is_crowded,
-            is_witness: advice.is_witness,
             lower_effort: advice.lower_effort,
-            on_trial: may_try.then(|| menu.only(open | advice.on_trial)),
-            is_trial_due,
         }
     }
 }

@@ -114,7 +114,7 @@ impl Transfer {
             rate: RateController::new(now, slowest, layout.packet_bits() as f64),
             head_start: None,
             breaker: Breaker::default(),
-            links: SharedLinks::new(seed),
+            links: SharedLinks::new(),
             account,
             spare_rows: Vec::new(),
             is_by_unicast: false,
@@ -200,6 +200,9 @@ impl Transfer {
             }
             self.fetches.set_cap(allowed.cap_bps.map(|_| self.unicast_cap(allowed)), outbox);
             self.account_for(now, outbox);
+            if let Some(channel) = self.membership.granted_mut() {
+                channel.sampler.switch(self.status.advice.is_witness);
+            }
         }
         // Where packets are handed over seldom, a look between two batches would learn nothing.
         let delay = self.membership.read_delay.delay;

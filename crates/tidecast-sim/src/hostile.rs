@@ -8,7 +8,8 @@ use rand::rngs::SmallRng;
 use tidecast_fabric::edge_address;
 use tidecast_quic::{self as quic, Connection, ConnectionEvent, Endpoint};
 use tidecast_trust::FLEET_SERVER_NAME;
-use tidecast_wire::crowding::{PathReport, Testimony, Trial};
+use tidecast_wire::catalogue::EPOCH_LENGTH;
+use tidecast_wire::crowding::{PathReport, Sample, slot_at};
 use tidecast_wire::frame::{self, ChannelState, Frame, Reason};
 use tidecast_wire::ids::{ChannelId, ChannelIndex};
 use tidecast_wire::layer_set::LayerSet;
@@ -209,11 +210,15 @@ impl Session {
             channel_bps: rate,
             layers: u8::MAX,
             silent: true,
-            path: false_path(rate as u16),
+            path: false_path(),
             ..Measurements::default()
         };
         let ack = frame::Ack { channel: id, delay: Duration::ZERO, ranges: vec![0..=MAX_VARINT] };
+        // It lies about some slot of the epoch whose key it has, or of the one before.
+        let due = EPOCH_LENGTH.mul_f64(self.sequence as f64 + rng.random_range(0.0..1.0));
+        let slot = slot_at(due.saturating_sub(EPOCH_LENGTH * rng.random_range(0..2)));
         vec![
+            Message::Own(false_sample(slot, self.offer.plan.layers.len(), rate)),
             Message::Own(Request::Join(channel)),
             Message::Own(Request::HasKeys(self.sequence)),
             Message::Own(Request::Report(report)),
@@ -249,9 +254,10 @@ impl Session {
             pick(rng, &[0, 1, 255, 256, u32::MAX.into(), 1 << 61, MAX_VARINT, u64::MAX, any]);
         let varint = number.min(MAX_VARINT);
         let last_block = self.offer.layout.blocks() - 1;
-        Message::Own(match rng.random_range(0..24) {
+        Message::Own(match rng.random_range(0..25) {
             0..4 => Request::Join(channel),
             4 | 5 => Request::HasKeys(number),
+            24 => false_sample(number, usize::from(number as u8), any),
             6 | 7 => Request::Allow(number),
             8 => Request::Stalled(Duration::new(number, 999_999_999)),
             9..12 => Request::Report(Measurements {
@@ -268,7 +274,7 @@ impl Session {
                 jammed: number.is_multiple_of(3),
                 repeater: Some(RepeaterInUse { named: Some(number as u8) }),
                 obstacle: None,
-                path: false_path(number as u16),
+                path: false_path(),
             }),
             12 => Request::Hashes { from: number as u32 },
             13 | 14 => Request::Fetch(vec![last_block; 40]),
@@ -311,13 +317,13 @@ impl Session {
     }
 }
 
-/// A report that only so many thousandths of every layer get through its links.
-fn false_path(carried: u16) -> PathReport {
-    let layers = LayerSet::first(u8::MAX);
-    PathReport {
-        held: layers,
-        testimony: Some(Testimony::Trouble { carried, queue_ms: 50 }),
-        trial: Some(Trial::Gained { layers, carried, met_link: true }),
-        ..PathReport::default()
-    }
+/// A report that it holds every layer, and is a witness.
+fn false_path() -> PathReport {
+    PathReport { held: LayerSet::first(u8::MAX), is_sampling: true, ..PathReport::default() }
+}
+
+/// A sample in which it missed these packets of so many layers, behind a queue.
+fn false_sample(slot: u64, layers: usize, missed: u64) -> Request {
+    let (layers, missed) = (LayerSet::first(layers as u8), vec![missed; layers]);
+    Request::Sample(Sample { slot, layers, missed, queue_ms: 50, ..Sample::default() })
 }

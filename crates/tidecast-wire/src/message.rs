@@ -12,7 +12,7 @@ use minicbor::{Decode, Encode};
 
 use crate::allowance::Allowance;
 use crate::catalogue::{MAX_CHANNELS, Plan};
-use crate::crowding::{LinkAdvice, PathReport, is_default};
+use crate::crowding::{LinkAdvice, PathReport, Sample, is_default};
 use crate::frame::Frame;
 use crate::grace::GraceProof;
 use crate::ids::{BlockIndex, ChannelId, ChannelIndex, Name};
@@ -181,6 +181,9 @@ pub enum Request {
     /// Comes before the first report to any edge but the download's first.
     #[n(14)]
     Moved(#[n(0)] Reported),
+    /// Tells of trouble, if the edge has made it a witness.
+    #[n(23)]
+    Sample(#[n(0)] Sample),
     /// Replaces the hello's token with another for the same identity.
     #[n(20)]
     RenewToken(#[n(0)] String),

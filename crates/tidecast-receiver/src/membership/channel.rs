@@ -12,6 +12,7 @@ use std::time::Duration;
 use tidecast_wire::catalogue::groups::layer_group;
 use tidecast_wire::catalogue::{EPOCH_LENGTH, Plan};
 use tidecast_wire::code::ReceivedRow;
+use tidecast_wire::crowding::Sampling;
 use tidecast_wire::frame::{self, Frame};
 use tidecast_wire::ids::{ChannelId, ChannelIndex, LayerIndex, layer_id, split_layer_id};
 use tidecast_wire::keys::ChannelKey;
@@ -30,6 +31,7 @@ use super::holes::Holes;
 use super::keyring::Epoch;
 use super::layer::Layer;
 use super::packet::{Packet, Verdict};
+use super::sampler::Sampler;
 use super::sources::Sources;
 use crate::event::Event;
 use crate::outbox::Outbox;
@@ -67,6 +69,7 @@ pub(crate) struct Channel {
     last_anchor: Option<(u64, Anchor)>,
     queues: FlowQueues,
     holes: Holes,
+    pub sampler: Sampler,
     layers: Vec<Option<Box<Layer>>>,
     /// Since when it has been on some layer with no packet, and when it last joined afresh for that.
     silent_since: Time,
@@ -100,6 +103,7 @@ impl Channel {
             layers: plan.layers.iter().map(|_| None).collect(),
             queues: FlowQueues::default(),
             holes: Holes::default(),
+            sampler: Sampler::new(index),
             silent_since: Time::default(),
             renewed: Time::default(),
             wary_until: Time::default(),
@@ -150,6 +154,10 @@ impl Channel {
         }
         let (interval, column) = (layer.schedule.interval(number), layer.schedule.column(number));
         let packet = Packet { arrived, layer: index, number, interval, due, tag: tagged.tag };
+        // Forgeries could fill the gaps in a sample, or make its slot seem over.
+        if advance.is_some() && layer.left.is_none() && arrived >= self.wary_until {
+            self.sampler.note(&packet, layer.sampling);
+        }
         self.authenticator.hold(packet, tagged.symbol);
         if let Some(key) = tesla::disclosed(&self.layout, column, tagged.symbol) {
             self.authenticate(&packet, key, listener);
@@ -163,6 +171,7 @@ impl Channel {
         let layer = self.layers.iter_mut().flatten().find(|it| is_meant(it));
         let layer = layer.filter(|_| arrived >= self.wary_until)?;
         layer.has_skipped = true;
+        self.sampler.note_skip();
         layer.heard.map(|(first, _)| first)
     }
 
@@ -175,7 +184,7 @@ impl Channel {
 
     fn authenticate(&mut self, by: &Packet, key: tesla::ChainKey, listener: &mut impl Listener) {
         let packet_time = self.layout.packet_bits() as f64 / self.joined_bps().max(1.0);
-        let Self { layout, keys, layers, wary_until, proven, .. } = self;
+        let Self { layout, keys, layers, wary_until, proven, sampler, .. } = self;
         self.authenticator.disclose(by, key, packet_time, |packet, symbol, verdict| {
             let Packet { arrived, number, .. } = *packet;
             let is_wary = arrived < *wary_until;
@@ -184,6 +193,7 @@ impl Channel {
                     *wary_until = arrived + DOUBT;
                     if !is_wary {
                         *proven = arrived;
+                        sampler.forget();
                         listener(Heard::Forgery);
                     }
                 }
@@ -400,7 +410,11 @@ impl Channel {
                 outbox.join(layer.group, sources.joined());
             }
         }
-        std::mem::replace(&mut self.sources, sources).all()[0] != self.sources.all()[0]
+        let has_moved = std::mem::replace(&mut self.sources, sources).all()[0] != self.sources.all()[0];
+        if has_moved {
+            self.sampler.forget();
+        }
+        has_moved
     }
 
     pub(super) fn leave_all(&mut self, now: Time, for_want_of_key: bool, outbox: &mut Outbox) {
@@ -427,12 +441,14 @@ impl Channel {
         // A layer that was just left keeps its numbers, so that no packet of it counts twice.
         let old = self.layers[usize::from(index)].take();
         let (authenticated, row) = old.map(|it| (it.authenticated, it.row)).unwrap_or_default();
+        let schedule = Schedule::new(&self.layout, &self.plan, self.index, index);
         let mut layer = Box::new(Layer {
             id,
             group: layer_group(self.group, index),
             rate_bps,
             packet_interval: Duration::from_secs_f64(self.layout.packet_bits() as f64 / rate_bps),
-            schedule: Schedule::new(&self.layout, &self.plan, self.index, index),
+            schedule,
+            sampling: Sampling::new(schedule),
             opener: Opener::new(id, &first.for_layer(&self.plan, index).header_secret),
             joined: now,
             joined_as: (self.joined().count() + 1, has_left),
@@ -461,6 +477,7 @@ impl Channel {
         if let Some(layer) = layer.filter(|layer| layer.left.is_none()) {
             layer.left = Some(now);
             self.queues.leave(index);
+            self.sampler.leave(index);
             outbox.leave(layer.group);
             outbox.event(Event::Left { channel: layer.id, for_want_of_key });
         }

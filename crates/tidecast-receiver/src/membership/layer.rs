@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use tidecast_wire::code::{ROW_BYTES, ReceivedRow};
+use tidecast_wire::crowding::Sampling;
 use tidecast_wire::ids::ChannelId;
 use tidecast_wire::layout::Layout;
 use tidecast_wire::packet::Opener;
@@ -18,6 +19,7 @@ pub(super) struct Layer {
     pub rate_bps: f64,
     pub packet_interval: Duration,
     pub schedule: Schedule,
+    pub sampling: Sampling,
     pub opener: Opener,
     pub joined: Time,
     /// How many groups the gateway would have had with it, and whether one had just been left.

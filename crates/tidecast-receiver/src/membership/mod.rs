@@ -10,6 +10,7 @@ mod numbers;
 mod order;
 mod packet;
 mod read_delay;
+mod sampler;
 mod sources;
 mod symbol_queue;
 
@@ -24,6 +25,7 @@ use tidecast_wire::message::Request;
 use tidecast_wire::time::Time;
 
 pub(crate) use self::channel::{Channel, Heard, Listener};
+pub(crate) use self::sampler::Trouble;
 use self::keyring::Keyring;
 use self::read_delay::ReadDelay;
 use self::sources::Sources;

@@ -18,7 +18,7 @@ pub(crate) use disk::Disk;
 pub use disk::DiskSpeed;
 pub(crate) use head_start::{HeadStart, Supply};
 pub(crate) use layers::Menu;
-pub(crate) use rate::{Conditions, LinkWord, RateController, Tried};
+pub(crate) use rate::{Conditions, LinkWord, RateController};
 pub(crate) use reception::Reception;
 pub(crate) use sweeps::SweepProspect;
 pub(crate) use unicast::{is_small, is_top_up};

@@ -13,7 +13,7 @@ use super::Transfer;
 use crate::event::{Event, PathEstimate, Progress, TimeSpent};
 use crate::membership::Channel;
 use crate::outbox::Outbox;
-use crate::policy::{LineUse, Tried, Wanted};
+use crate::policy::{LineUse, Wanted};
 use crate::tuning::SILENCE;
 
 impl Transfer {
@@ -71,20 +71,14 @@ impl Transfer {
         }
         let is_on = self.membership.granted().is_some_and(|it| it.joined_bps() > 0.0);
         PathReport {
-            held: if is_on { self.rate.layers_on_links() } else { LayerSet::NONE },
+            held: if is_on { self.rate.layers() } else { LayerSet::NONE },
             has_found_line: self.rate.has_found_line(),
-            leaves_slowly: self.rate.may_clear_slowly(),
-            testimony: self.rate.testimony().filter(|_| is_on && self.status.advice.is_witness),
-            trial: None,
+            is_sampling: is_on && self.status.advice.is_witness,
         }
     }
 
     pub fn joined_bps(&self) -> f64 {
         self.membership.granted().map_or(0.0, Channel::joined_bps)
-    }
-
-    pub fn last_trial(&self) -> Option<Tried> {
-        self.rate.last_trial()
     }
 
     pub fn line_use(&self, wanted: &Wanted) -> LineUse {

@@ -32,6 +32,7 @@ impl Transfer {
         tracing::debug!(at = ?now.0, ?switch, "changing routes");
         if let Some(channel) = self.membership.granted_mut() {
             channel.hold(now, |_| false, (&self.gateway, false), outbox);
+            channel.sampler.forget();
         }
         let (Switch::Failover(route) | Switch::Trial(route) | Switch::Back(route, _)) = switch;
         self.routes.switch(now, route, &mut self.gateway, outbox);

@@ -1,22 +1,23 @@
 //! One console's place on the links between it and the edges.
 
 use std::net::IpAddr;
+use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use tidecast_wire::catalogue::{LayerIndex, MAX_CHANNELS, Stack, Title};
-use tidecast_wire::crowding::{LinkAdvice, PathReport, Testimony, Trial};
+use tidecast_wire::crowding::{LinkAdvice, PathReport, Sample};
 use tidecast_wire::ids::{EdgeId, Name};
 use tidecast_wire::layer_set::LayerSet;
-use tidecast_wire::message::CALM_REPORTS;
 use tidecast_wire::network_map::{LinkIndex, Repeater};
 use tidecast_wire::processor::prefetch;
 use tidecast_wire::reception::{Obstacle, RepeaterInUse};
 use tidecast_wire::time::Time;
 
+use super::branch::Branch;
 use super::claims::{Claim, Member};
 use super::division::Opening;
 use super::home::EdgeLoads;
-use super::jam::Branch;
 use super::link_state::Part;
 use super::port::Port;
 use super::queue::{Class, Ticket};
@@ -24,10 +25,7 @@ use super::repeaters;
 use super::table::LinkTable;
 use super::title_cost::TitleCost;
 use super::usage::{LinkUsage, TitleUsage};
-use super::witnesses::is_witness;
-
-/// A trial may go this many layers past the open ones.
-const TRIAL_LAYERS: LayerIndex = 4;
+use super::witnesses::{Testimony, is_witness};
 
 /// Counts a console on each of its links for as long as it lives.
 pub(crate) struct Attachment {
@@ -41,9 +39,10 @@ pub(crate) struct Attachment {
     /// What it is counted as, and the sum of its links' versions when it was.
     counted: (Needs, u32),
     opening: Opening,
-    /// Its `full_ms` is worked out from `full_until` when it is told.
+    /// Its times are worked out from `full` when it is told.
     advice: LinkAdvice,
-    full_until: Time,
+    /// When its links have a part in its trouble.
+    full: Range<Time>,
     has_spare_unicast: bool,
     is_jammed: bool,
     /// Whether it is deaf, or has been during the present jam.
@@ -84,8 +83,6 @@ pub(crate) struct Needs {
     pub obstacle: Option<Obstacle>,
     /// What it last reported, less what no longer holds.
     pub path: PathReport,
-    /// When it reported trouble on that path, if it has.
-    pub testified: Option<Time>,
     pub claim: Claim,
     /// Whether it is too old to know of gaps in the open layers.
     pub ignores_gaps: bool,
@@ -133,7 +130,7 @@ impl Attachment {
             counted: Default::default(),
             opening: Opening::default(),
             advice: LinkAdvice::default(),
-            full_until: Time::default(),
+            full: Default::default(),
             has_spare_unicast: false,
             is_jammed: false,
             was_deaf: false,
@@ -203,12 +200,12 @@ impl Attachment {
     }
 
     pub fn advice(&self, now: Time) -> LinkAdvice {
-        LinkAdvice { full_ms: (self.full_until - now).as_millis() as u16, ..self.advice }
-    }
-
-    /// Whether a console with this claim would take more than is open to it.
-    pub fn holds_back(&self, claim: Claim) -> bool {
-        claim.line_bps() > 1.15 * self.open_bps() as f64
+        if now >= self.full.end {
+            return LinkAdvice { lost: 0, queue_ms: 0, ..self.advice };
+        }
+        let millis = |span: Duration| span.as_millis().try_into().unwrap_or(u16::MAX);
+        let (full_ms, age_ms) = (millis(self.full.end - now), millis(now - self.full.start));
+        LinkAdvice { full_ms, age_ms, ..self.advice }
     }
 
     /// What a console with this claim is likely to hold of these layers.
@@ -218,18 +215,16 @@ impl Attachment {
 
     /// Until when one of its links is full.
     pub fn full_until(&self) -> Time {
-        self.full_until
+        self.full.end
     }
 
-    /// Tells its links of a trial, if it was asked for any.
-    pub fn note_trial(&self, now: Time, mut trial: Trial) {
-        if !self.advice.on_trial.is_empty() {
-            if let Trial::Gained { layers, .. } = &mut trial {
-                *layers = *layers & (self.open() | self.advice.on_trial);
-            }
-            self.hops
-                .iter()
-                .for_each(|hop| self.table.state(hop.link).note_trial(now, &self.title, trial));
+    /// Hands a sample to its own link, if it is a witness of that.
+    pub fn hear_sample(&self, now: Time, sample: Sample) {
+        let Some(branch) = self.hops[0].part.and_then(|part| part.witness) else { return };
+        let is_whole = sample.missed.len() == sample.layers.len();
+        if is_whole && sample.layers.height() <= self.title.layers() {
+            let testimony = Testimony { branch, title: self.title.clone(), sample };
+            self.table.state(self.link()).hear_sample(now, testimony, true);
         }
     }
 
@@ -318,7 +313,7 @@ impl Attachment {
         self.was_deaf = needs.is_deaf || self.was_deaf && self.is_jammed;
         (self.has_spare_unicast, self.is_jammed, self.fair_rate_bps) = (true, false, u64::MAX);
         self.is_recovering = false;
-        let (mut advice, mut within_reach) = (LinkAdvice::default(), LayerSet::first(needs.layers));
+        let (mut advice, mut full) = (LinkAdvice::default(), now..now);
         let (from_edge, held) = (part.link, part.member.held);
         if let Some(relayed) = needs.relayed {
             let (demand_bps, relying) = (self.relayed_demand_bps(), (!relayed.by_choice).into());
@@ -334,21 +329,18 @@ impl Attachment {
             part.link.relay_bps = lines_bps;
         }
         let copied_at = needs.relayed.map(|relayed| relayed.link).or(repeaters_link);
-        let mut is_news = true;
         for (depth, hop) in self.hops.iter_mut().enumerate() {
             if copied_at == Some(hop.link) {
                 (part.link, part.title.lines_bps, part.member.held) = (from_edge, lines_bps, held);
             }
             let mut state = self.table.state(hop.link);
-            advice.is_witness |= depth == 0 && is_witness(needs.lot, state.outlook.members);
-            // Trouble that a lower link's verdict has explained is no evidence against those above.
-            is_news &= needs
-                .testified
-                .zip(needs.path.trouble())
-                .is_none_or(|(at, share)| state.outlook.judged.is_outdated_by(at, share));
-            let testimony = if is_news { needs.path.testimony } else { Some(Testimony::Calm) };
-            let held_bps = needs.testified.map_or(0, |_| self.title.rate(held) as u64);
-            part.witness = part.witness.and(advice.is_witness.then_some((testimony, held_bps)));
+            if depth == 0 {
+                // A copy from above does not share the fate of the link's own packets.
+                let is_copied = copied_at.is_some_and(|link| link != hop.link);
+                advice.is_witness = !is_copied && is_witness(needs.lot, state.outlook.members);
+                let is_sampling = needs.path.is_sampling && needs.channels.contains(&true);
+                part.witness = (advice.is_witness && is_sampling).then_some(needs.home);
+            }
             let before = hop.part.replace(part);
             if before != Some(part) {
                 before.inspect(|before| state.uncount(&self.title, before));
@@ -356,31 +348,17 @@ impl Attachment {
             }
             let ((here, gaps), outlook) = (state.opening(now, &self.title), state.outlook);
             let open = LayerSet::first(here[0]).without(gaps);
-            within_reach = within_reach
-                & if outlook.trial_gaps.is_some() {
-                    LayerSet::first(here[0] + TRIAL_LAYERS)
-                } else {
-                    open
-                };
             (advice.gaps, advice.is_short) =
                 (advice.gaps | gaps, advice.is_short || outlook.is_short);
-            if let Some(gaps) = outlook.trial_gaps {
-                let gap = gaps[usize::from(needs.path.leaves_slowly)].as_millis();
-                advice.trial_gap_ms = advice.trial_gap_ms.max(gap.try_into().unwrap_or(u32::MAX));
-            }
             advice.is_crowded |= outlook.is_crowded;
             advice.lower_effort |= outlook.lower_effort;
-            // A console that knows its line waits out a crowded link's lesser spells untold.
-            let full_until = if needs.path.has_found_line && !outlook.lower_effort {
-                outlook.cut_until
-            } else {
-                outlook.full_until
-            };
-            self.full_until = self.full_until.max(full_until);
-            if now < outlook.judged.until + CALM_REPORTS {
-                advice.lost = advice.lost.max((1e3 * (1.0 - outlook.judged.share)) as u16);
-                (advice.queue_ms, advice.age_ms) =
-                    (advice.queue_ms.max(outlook.judged.queue_ms), 1500);
+            let beat = outlook.beat.filter(|_| advice.is_witness);
+            advice.beat = advice.beat.into_iter().chain(beat).min();
+            // A link's reading has the trouble of those above it too.
+            if now < outlook.part.until {
+                advice.lost = advice.lost.max((1e3 * outlook.part.loss).ceil() as u16);
+                advice.queue_ms = advice.queue_ms.max(outlook.part.queue_ms);
+                full = full.start.min(outlook.part.since)..full.end.max(outlook.part.until);
             }
             opening = std::array::from_fn(|channel| opening[channel].min(here[channel]));
             self.has_spare_unicast &= state.has_spare_unicast();
@@ -389,7 +367,8 @@ impl Attachment {
             self.fair_rate_bps = self.fair_rate_bps.min(state.fair_rate_bps());
             // Links above see only what this one lets through, and are not to blame for its jam.
             part.link.deaf &= u32::from(!state.jam.holds_for(true));
-            if needs.is_deaf || part.witness.is_some() {
+            part.witness = part.witness.and(self.table.witness_branches[hop.link as usize]);
+            if needs.is_deaf {
                 part.branch = Branch::named(self.table.map.link(hop.link).name.as_str());
             }
             part.title.wanted = part.title.wanted.min(opening[0]);
@@ -397,11 +376,7 @@ impl Attachment {
             part.title.crowd &= u32::from(opening[0] > 0);
             part.link.demand_bps = (part.link.demand_bps as f64 * state.met()).ceil() as u64;
         }
-        let open = LayerSet::first(opening[0]).without(advice.gaps);
-        self.advice = LinkAdvice {
-            on_trial: (within_reach & LayerSet::first(self.title.layers())).without(open),
-            ..advice
-        };
+        (self.advice, self.full) = (advice, full);
         opening
     }
 
@@ -410,10 +385,9 @@ impl Attachment {
         let layers = needs.layers.min(self.title.layers());
         let flowing = |at: usize| if channels[at] { layers.min(self.opening[at]) } else { 0 };
         let channel = channels.iter().position(|holds| *holds);
-        let is_held_back = channels[0] && self.holds_back(needs.claim);
         let wanted_bps = self.title.bps(layers.max(1)) as u64;
         Part {
-            witness: channel.map(|_| (None, 0)),
+            witness: None,
             member: Member {
                 claim: if layers > 0 { needs.claim } else { Claim::default() },
                 most_bps: if needs.path.has_found_line {
@@ -438,8 +412,7 @@ impl Attachment {
                 deaf: needs.is_deaf.into(),
                 relay_bps: needs.relayed.map_or(0, |relayed| relayed.rate_bps),
                 deaf_branches: 0,
-                held_back: is_held_back.into(),
-                held_back_quick: (is_held_back && !needs.path.leaves_slowly).into(),
+                witness_branches: 0,
                 repeated: needs.repeater.is_some().into(),
                 obstacles: Obstacle::ALL.map(|it| {
                     (reception == Reception::Unreached && needs.obstacle == Some(it)).into()

@@ -151,8 +151,4 @@ impl Claims {
     pub(super) fn weight(&self) -> f64 {
         self.lines().map(|(_, weight)| weight).sum()
     }
-
-    pub(super) fn held(&self, channel: usize) -> LayerSet {
-        self.held.get(channel).copied().unwrap_or_default()
-    }
 }

@@ -1,14 +1,12 @@
 //! Whether a link is *jammed*: so many consoles below it are deaf that their own lines are not to blame.
 //!
-//! A link's *branches* are the links directly below it, and the homes on it. If the deaf are in only a
-//! few branches, the fault may be those branches' own, so the jam is *local*: it holds off the deaf,
+//! If the deaf are in only a few of its
+//! [branches](super::branch), the fault may be those branches' own, so the jam is *local*: it holds off the deaf,
 //! which relieves the link if that is at fault after all, and it costs the others nothing.
 
-use std::collections::BTreeMap;
-
 use tidecast_wire::time::Time;
-use twox_hash::XxHash3_64;
 
+use super::branch::Branches;
 use super::usage::LinkUsage;
 use crate::base::tuning::{FEW, HOLD, JAM_ONE_IN};
 
@@ -16,40 +14,16 @@ use crate::base::tuning::{FEW, HOLD, JAM_ONE_IN};
 /// nearly always have this many different bits.
 const MANY_BRANCHES: u32 = 6;
 
-/// A branch, as one bit of 64, so that edges can count branches together without listing them.
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct Branch(pub(super) u8);
-
-impl Branch {
-    /// The branch that has this identity or link's name.
-    pub fn named(name: &str) -> Self {
-        Self((XxHash3_64::oneshot(name.as_bytes()) % u64::from(u64::BITS)) as u8)
-    }
-}
-
 #[derive(Default)]
 pub(super) struct Jam {
     /// This edge's deaf consoles.
-    deaf: BTreeMap<Branch, u32>,
+    pub deaf: Branches,
     /// When the jam ends for the deaf, and for all, unless it shows again.
     local_ends: Option<Time>,
     ends: Option<Time>,
 }
 
 impl Jam {
-    pub fn count(&mut self, branch: Branch) {
-        *self.deaf.entry(branch).or_default() += 1;
-    }
-
-    pub fn uncount(&mut self, branch: Branch) {
-        self.deaf.entry(branch).and_modify(|count| *count -= 1);
-        self.deaf.retain(|_, count| *count > 0);
-    }
-
-    pub fn deaf_branches(&self) -> u64 {
-        self.deaf.keys().fold(0, |bits, branch| bits | 1 << branch.0)
-    }
-
     /// Whether it holds for a console that has or has not been deaf.
     pub fn holds_for(&self, was_deaf: bool) -> bool {
         if was_deaf { self.local_ends } else { self.ends }.is_some()
@@ -72,13 +46,14 @@ impl Jam {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::links::branch::Branch;
 
     /// Whether a jam holds for the healthy and for the deaf, when ten of eleven are deaf in so many branches.
     fn holds(branches: usize) -> [bool; 2] {
         let mut jam = Jam::default();
         (0..10)
-            .for_each(|console| jam.count(Branch::named(&format!("home-{}", console % branches))));
-        let deaf_branches = jam.deaf_branches();
+            .for_each(|console| jam.deaf.count(Branch::named(&format!("home-{}", console % branches))));
+        let deaf_branches = jam.deaf.bits();
         let total = LinkUsage { consoles: 11, deaf: 10, deaf_branches, ..LinkUsage::default() };
         jam.review(Time::default(), &total);
         let holds = [false, true].map(|was_deaf| jam.holds_for(was_deaf));

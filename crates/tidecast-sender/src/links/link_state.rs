@@ -13,19 +13,22 @@ use tidecast_wire::pacer::{Pacer, time_to_send};
 use tidecast_wire::reception::Obstacle;
 use tidecast_wire::time::Time;
 
+use super::branch::{Branch, Branches};
 use super::claims::{Claims, Member};
+use super::congestion::Congestion;
 use super::division::{Opening, Supply, divide};
-use super::jam::{Branch, Jam};
+use super::feedback::Pace;
+use super::jam::Jam;
 use super::link_title::LinkTitle;
 use super::outcomes::Outcomes;
-use super::outlook::{Crowding, Outlook};
+use super::outlook::Outlook;
 use super::queue::{Class, UnicastQueue};
-use super::room::Room;
+use super::room::{Estimate, Room};
 use super::slow_start::SlowStart;
 use super::status::LinkStatus;
 use super::title_cost::{CostKey, TitleCost};
 use super::usage::{LinkUsage, TitleUsage};
-use super::witnesses::{Evidence, Witness, Witnesses};
+use super::witnesses::{Samples, Testimony};
 use crate::base::tuning::{BURST, BUSY_REVIEW, EVEN_SHARE, HOLD, IDLE_REVIEW, MINORITY_SHARE};
 use crate::census::Crowd;
 
@@ -57,8 +60,11 @@ pub(super) struct LinkState {
     room: Room,
     /// What that was at the last division, if it was cut.
     room_bps: Option<u64>,
-    witnesses: Witnesses,
-    others_evidence: BTreeMap<EdgeId, Evidence>,
+    /// This edge's witnesses, and all the edges' samples.
+    witnesses: Branches,
+    samples: Samples,
+    congestion: Congestion,
+    pub pace: Pace,
     pub outlook: Outlook,
     /// Set from a jam until the link carries this edge's unicast again.
     slow_start: Option<SlowStart>,
@@ -74,12 +80,20 @@ pub(super) struct Part {
     pub link: LinkUsage,
     pub title: TitleUsage,
     pub member: Member,
-    pub witness: Option<Witness>,
+    /// The witness that it is, or that it is below.
+    pub witness: Option<Branch>,
     pub branch: Branch,
 }
 
-/// What an edge tells the others of a link: its usage and crowding, and each title's consoles by its number.
-pub(super) type Word = (LinkUsage, Crowding, Vec<(u32, (TitleUsage, Claims))>);
+/// What an edge tells the others of a link.
+pub(super) struct Word {
+    pub usage: LinkUsage,
+    /// The estimate that it goes by, with its age.
+    pub room: Option<(Estimate, Duration)>,
+    /// Each title's consoles, by its number.
+    pub titles: Vec<(u32, (TitleUsage, Claims))>,
+    pub samples: Vec<Testimony>,
+}
 
 impl LinkState {
     pub fn new(supply: Supply, lower_effort: bool, slowest_line_bps: u64) -> Self {
@@ -111,10 +125,9 @@ impl LinkState {
         now: Time,
         from: EdgeId,
         usage: LinkUsage,
-        (evidence, estimate): Crowding,
+        estimate: Option<(Estimate, Duration)>,
     ) {
         self.others.insert(from, (now, usage));
-        self.others_evidence.insert(from, evidence);
         estimate.into_iter().for_each(|estimate| self.room.hear(now, estimate));
     }
 
@@ -130,15 +143,15 @@ impl LinkState {
 
     pub fn count(&mut self, cost: &Arc<TitleCost>, part: &Part) {
         self.own.add(&part.link);
-        (0..part.link.deaf).for_each(|_| self.jam.count(part.branch));
-        part.witness.into_iter().for_each(|it| self.witnesses.change(it, part.branch, 1));
+        (0..part.link.deaf).for_each(|_| self.jam.deaf.count(part.branch));
+        part.witness.into_iter().for_each(|it| self.witnesses.count(it));
         self.title(cost).change(&part.title, &part.member, 1);
     }
 
     pub fn uncount(&mut self, cost: &Arc<TitleCost>, part: &Part) {
         self.own.remove(&part.link);
-        (0..part.link.deaf).for_each(|_| self.jam.uncount(part.branch));
-        part.witness.into_iter().for_each(|it| self.witnesses.change(it, part.branch, -1));
+        (0..part.link.deaf).for_each(|_| self.jam.deaf.uncount(part.branch));
+        part.witness.into_iter().for_each(|it| self.witnesses.uncount(it));
         self.title(cost).change(&part.title, &part.member, -1);
     }
 
@@ -234,16 +247,15 @@ impl LinkState {
 
     /// Divides the link afresh if that is due. Returns what to tell the other edges, if this one has
     /// or had consoles here.
-    pub fn review(&mut self, now: Time, may_forget: bool) -> Option<Word> {
+    pub fn review(&mut self, now: Time, may_forget: bool, is_urgent: bool) -> Option<Word> {
         let (then, consoles_then) = self.reviewed;
         let is_busy = self.own.consoles > consoles_then + consoles_then / 4
             || self.own.deaf > 0
             || self.is_recovering()
             || self.room.is_crowded(now)
-            || self.sees_trouble()
             || self.own.demand_bps > self.queue.rate_bps()
             || self.multicast_bps.saturating_add(self.total.demand_bps) > self.supply.rate_bps / 2;
-        if now - then < if is_busy { BUSY_REVIEW } else { IDLE_REVIEW } {
+        if now - then < if is_busy { BUSY_REVIEW } else { IDLE_REVIEW } && !is_urgent || now == then {
             return None;
         }
         self.reviewed = (now, self.own.consoles);
@@ -263,7 +275,8 @@ impl LinkState {
             let was_told = mem::replace(&mut title.is_told, has_consoles);
             (was_told || title.is_told).then(|| (*number, title.own()))
         });
-        Some((self.own, (self.witnesses.evidence(), self.room.told(now)), titles.collect()))
+        let titles = titles.collect();
+        Some(Word { usage: self.own, room: self.room.told(now), titles, samples: self.tell_samples() })
     }
 
     /// How the link fares, unless this edge has never had a console below it.
@@ -323,17 +336,17 @@ impl LinkState {
 
     fn divide(&mut self, now: Time) {
         let signs = self.signs();
-        self.own.deaf_branches = self.jam.deaf_branches();
+        (self.own.deaf_branches, self.own.witness_branches) = (self.jam.deaf.bits(), self.witnesses.bits());
         self.total = self.own;
         self.others.values().for_each(|(_, usage)| self.total.add(usage));
         self.look_for_jam(now);
         let titles = self.demands();
-        self.hear_witnesses(now, &titles);
+        self.titles.values_mut().zip(&titles).for_each(|(it, all)| it.note_held(now, &all.claims));
         let rate_bps = self.room.bps(now);
         self.room_bps = self.room.is_cut(now).then_some(rate_bps);
         let division = divide(Supply { rate_bps, ..self.supply }, &self.total, &titles);
         (self.multicast_bps, self.unicast_bps) = (division.multicast_bps, division.unicast_bps);
-        self.follow_division(now, &titles, &division);
+        self.follow_division(now, &division);
         self.has_news |= signs != self.signs();
         for (title, opening) in
             self.titles.values_mut().zip(division.openings.into_iter().zip(division.gaps))
@@ -371,7 +384,6 @@ impl LinkState {
         // What another edge said outlasts two lost reviews.
         let is_fresh = |heard: &Time| now - *heard < IDLE_REVIEW * 7 / 2;
         self.others.retain(|_, (heard, _)| is_fresh(heard));
-        self.others_evidence.retain(|edge, _| self.others.contains_key(edge));
         self.titles.retain(|_, title| {
             title.others.retain(|_, (heard, _)| now - *heard < ORPHANED);
             title.has_consoles() || title.is_told || !title.others.is_empty()

@@ -1,6 +1,7 @@
 //! One title's consoles below one link: this edge's, and the other edges'.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -30,13 +31,20 @@ pub(super) struct LinkTitle {
     claims: Claims,
     /// How many hold each layer of each channel.
     holders: Histogram,
-    /// What all the edges' consoles have lately held, and when they last did.
-    recent: Vec<(Vec<LayerSet>, Time)>,
+    /// What all the edges' consoles have lately had on the link, oldest first.
+    recent: Vec<Spell>,
     /// Whether other edges were last told of any.
     pub is_told: bool,
     pub others: BTreeMap<EdgeId, (Time, (TitleUsage, Claims))>,
     /// What is open, and the gaps in that. It is set while this edge has consoles of the title.
     pub opening: Option<(Opening, LayerSet)>,
+}
+
+/// A time in which the same layers of each channel were held, and the same of the first were open.
+struct Spell {
+    during: Range<Time>,
+    held: Vec<LayerSet>,
+    open: LayerSet,
 }
 
 impl LinkTitle {
@@ -84,24 +92,23 @@ impl LinkTitle {
     }
 
     pub fn note_held(&mut self, now: Time, all: &Claims) {
-        self.recent.retain(|(_, at)| now - *at < LINGERING * 3 / 2);
-        match self.recent.last_mut() {
-            Some((held, at)) if *held == all.held => *at = now,
-            _ => self.recent.push((all.held.clone(), now)),
+        self.recent.last_mut().into_iter().for_each(|last| last.during.end = now);
+        self.recent.retain(|it| now - it.during.end < 2 * LINGERING);
+        if self.recent.last().is_none_or(|last| (&last.held, last.open) != (&all.held, all.open)) {
+            self.recent.push(Spell { during: now..now, held: all.held.clone(), open: all.open });
         }
     }
 
-    /// The rate of the layers that may be on the link, as leaves can be slow.
-    pub fn recent_bps(&self, since: Time, all: &Claims) -> f64 {
+    /// The rate of the layers that may have been on the link at that time, as leaves can be slow.
+    pub fn recent_bps(&self, at: Time) -> f64 {
+        let begun = &self.recent[..self.recent.partition_point(|it| it.during.start <= at).max(1).min(self.recent.len())];
+        let Some((then, earlier)) = begun.split_last() else { return 0.0 };
         let layers = |channel: usize| {
-            let sets = self
-                .recent
-                .iter()
-                .filter(|(_, at)| since - *at < LINGERING)
-                .filter_map(|(held, _)| held.get(channel));
-            let lately = sets.fold(LayerSet::NONE, |union, set| union | *set);
+            let held = |it: &Spell| it.held.get(channel).copied().unwrap_or_default();
+            let lately = earlier.iter().filter(|it| at - it.during.end < LINGERING).map(held);
+            let lately = lately.fold(LayerSet::NONE, |union, set| union | set);
             // Consoles in trouble come and go on the open layers, and too much of that would be counted.
-            if channel == 0 { lately.without(all.open) | all.held(0) } else { lately }
+            held(then) | if channel == 0 { lately.without(then.open) } else { lately }
         };
         (0..MAX_CHANNELS).map(|channel| self.cost.rate(layers(channel))).sum()
     }

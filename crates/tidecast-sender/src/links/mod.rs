@@ -7,9 +7,13 @@
 //! show that it has less `room`.
 
 mod attachment;
+mod branch;
 mod claims;
+mod common_loss;
+mod congestion;
 mod division;
 mod extras;
+mod feedback;
 mod histogram;
 mod home;
 mod jam;
@@ -35,11 +39,11 @@ mod usage;
 mod witnesses;
 
 pub(crate) use attachment::{Attachment, Needs, Reception, Relayed};
+pub(crate) use branch::Branch;
 pub use claims::Claims;
 pub(crate) use claims::{Claim, Lines};
 pub use division::{Division, Opening, Supply, divide};
 pub(crate) use home::EdgeLoads;
-pub(crate) use jam::Branch;
 pub(crate) use outcomes::{ASKED_AT_ONCE, Completion, OutcomeCounter};
 pub use outcomes::{Departed, DownloadId, Outcomes, SavedOutcomes};
 pub(crate) use port::Port;
@@ -54,3 +58,11 @@ pub(crate) use table::LinkTable;
 pub use table::LiveLinks;
 pub use title_cost::{Demand, TitleCost};
 pub use usage::{LinkUsage, TitleUsage};
+
+pub(crate) fn knob(name: &str, usual: f64) -> f64 {
+    static ALL: std::sync::LazyLock<Vec<(String, f64)>> = std::sync::LazyLock::new(|| {
+        let all = std::env::var("K").unwrap_or_default();
+        all.split(',').filter_map(|it| it.split_once('=')).map(|(a, b)| (a.into(), b.parse().unwrap())).collect()
+    });
+    ALL.iter().find(|it| it.0 == name).map_or(usual, |it| it.1)
+}

@@ -9,15 +9,20 @@ use std::time::Duration;
 
 use minicbor::{Decode, Encode};
 use tidecast_wire::catalogue::{Catalogue, Stack, Title};
+use tidecast_wire::crowding::Sample;
 use tidecast_wire::ids::EdgeId;
 use tidecast_wire::network_map::LinkIndex;
 use tidecast_wire::time::Time;
 
+use super::branch::Branch;
 use super::claims::Claims;
+use super::feedback::{Pace, Watched};
+use super::link_state::Word;
 use super::room::Estimate;
 use super::table::{ADDED_IPV6, LinkTable};
 use super::usage::{LinkUsage, TitleUsage};
-use super::witnesses::Evidence;
+use super::title_cost::TitleCost;
+use super::witnesses::Testimony;
 use crate::base::moment::Moment;
 
 /// The most links that an edge speaks of in one round of heartbeats, so that they can't crowd out
@@ -39,14 +44,16 @@ pub struct LinkItem {
     /// What those of one title ask. Bit 31 of its number is set for the added IPv6 stack.
     #[n(3)]
     title: Option<(u32, TitleUsage)>,
-    /// With `usage`, what its witnesses say, and the estimate that it goes by, with its age.
-    #[n(4)]
-    evidence: Option<Evidence>,
+    // Version 0.6 sends a field 4.
+    /// With `usage`, the estimate that it goes by, with its age.
     #[n(5)]
     room: Option<(Estimate, Duration)>,
     /// With `title`, how much those consoles need more.
     #[n(6)]
     claims: Option<Claims>,
+    /// A witness's bit, its title's number, and its sample.
+    #[n(7)]
+    sample: Option<(u8, u32, Sample)>,
 }
 
 impl LinkItem {
@@ -64,12 +71,13 @@ pub(crate) struct LinkReview {
     next: LinkIndex,
     /// The title that each number in a heartbeat stands for, as of the last run.
     titles: BTreeMap<u32, Arc<Title>>,
+    pace: Pace,
 }
 
 impl LinkReview {
     /// Starts on `table`, until the log has a map.
     pub fn new(me: EdgeId, table: Arc<LinkTable>) -> Self {
-        Self { me, table, next: 0, titles: BTreeMap::new() }
+        Self { me, table, next: 0, titles: BTreeMap::new(), pace: Pace::default() }
     }
 
     pub fn table(&self) -> Arc<LinkTable> {
@@ -82,16 +90,19 @@ impl LinkReview {
             return;
         }
         if let Some(usage) = item.usage {
-            let crowding = (item.evidence.clone().unwrap_or_default(), item.room);
-            self.table.state(item.link).hear_link(now, from, usage, crowding);
+            self.table.state(item.link).hear_link(now, from, usage, item.room);
         }
         if let Some((number, usage)) = item.title
-            && let Some(title) = self.titles.get(&(number & !ADDED_IPV6))
+            && let Some(cost) = self.cost_of(number)
         {
-            let stack = if number & ADDED_IPV6 == 0 { Stack::Main } else { Stack::AddedIpv6 };
-            let cost = self.table.cost_of(title, stack);
             let claims = item.claims.clone().unwrap_or_default();
             self.table.state(item.link).hear_title(now, from, &cost, (usage, claims));
+        }
+        if let Some((branch, number, sample)) = &item.sample
+            && let Some(title) = self.cost_of(*number)
+        {
+            let testimony = Testimony { branch: Branch(*branch), title, sample: sample.clone() };
+            self.table.state(item.link).hear_sample(now, testimony, false);
         }
     }
 
@@ -103,20 +114,24 @@ impl LinkReview {
         in_touch: bool,
     ) -> Vec<LinkItem> {
         self.follow(now, catalogue);
-        let Self { table, me, next, .. } = self;
+        let Self { table, me, next, pace, .. } = self;
         let (map, end) = (table.map.digest(), table.map.indices().end);
-        let (mut items, mut told) = (Vec::new(), 0);
+        let (mut items, mut told, mut watched) = (Vec::new(), 0, Watched::default());
         for link in (*next..end).chain(0..end.min(*next)) {
             if told == LINKS_AT_ONCE {
                 *next = link;
                 break;
             }
+            let has_read = read_samples(table, link, now);
             let mut state = table.state(link);
-            let word = state.review(now, in_touch);
+            state.pace = *pace;
+            let word = state.review(now, in_touch, has_read);
+            watched.consoles += state.watched().consoles;
+            watched.witnesses += state.watched().witnesses;
             if state.take_news() {
                 table.note_news(link);
             }
-            let Some((usage, (evidence, room), titles)) = word else { continue };
+            let Some(Word { usage, room, titles, samples }) = word else { continue };
             tracing::debug!(?now, edge = me.0, status = ?state.status(&table.map.link(link).name, &Default::default(), None), "reviewed a link");
             let edges = catalogue.edges.keys().copied();
             // A relay may report to any edge, and is told by that which titles are in demand.
@@ -128,7 +143,6 @@ impl LinkReview {
                 let about = || LinkItem { map, link, ..LinkItem::default() };
                 items.push(LinkItem {
                     usage: Some(usage),
-                    evidence: Some(evidence),
                     room,
                     ..about()
                 });
@@ -138,10 +152,21 @@ impl LinkReview {
                     ..about()
                 };
                 items.extend(titles.into_iter().map(item));
+                items.extend(samples.into_iter().map(|it| LinkItem {
+                    sample: Some((it.branch.0, it.title.key.0, it.sample)),
+                    ..about()
+                }));
             }
         }
+        *pace = watched.pace();
         table.drop_unused_costs();
         items
+    }
+
+    fn cost_of(&self, number: u32) -> Option<Arc<TitleCost>> {
+        let title = self.titles.get(&(number & !ADDED_IPV6))?;
+        let stack = if number & ADDED_IPV6 == 0 { Stack::Main } else { Stack::AddedIpv6 };
+        Some(self.table.cost_of(title, stack))
     }
 
     fn follow(&mut self, now: Time, catalogue: &Catalogue) {
@@ -157,4 +182,20 @@ impl LinkReview {
             self.titles = titles.map(|title| (title.number.on_the_wire(), title.clone())).collect();
         }
     }
+}
+
+/// Reads a link's new samples, and passes what they have in common to its parent. Returns whether it had any.
+fn read_samples(table: &LinkTable, link: LinkIndex, now: Time) -> bool {
+    if !table.state(link).has_new_samples() {
+        return false;
+    }
+    let above = table.map.path(link).skip(1).filter_map(|it| table.state(it).part(now));
+    let lost_above = above.map(|it| it.loss).fold(0.0, f64::max);
+    let common = table.state(link).read_samples(now, lost_above);
+    if let Some((parent, branch)) = table.map.link(link).parent.zip(table.witness_branches[link as usize]) {
+        for testimony in common {
+            table.state(parent).hear_sample(now, Testimony { branch, ..testimony }, true);
+        }
+    }
+    true
 }

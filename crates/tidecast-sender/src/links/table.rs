@@ -11,6 +11,7 @@ use tidecast_wire::network_map::{Feed, LinkIndex, NetworkMap};
 use tidecast_wire::relay::MAX_RELAY_TITLES;
 use tidecast_wire::time::Time;
 
+use super::branch::Branch;
 use super::claims::Lines;
 use super::division::Supply;
 use super::home::Homes;
@@ -31,6 +32,8 @@ pub(crate) struct LinkTable {
     pub map: Arc<NetworkMap>,
     pub homes: Homes,
     pub(super) placement: Placement,
+    /// Each link's bit as a witness of its parent.
+    pub(super) witness_branches: Vec<Option<Branch>>,
     /// No thread holds two of these at once.
     states: Vec<Mutex<LinkState>>,
     /// How often each link has had [news](LinkState::take_news). Every console is looked at twice a
@@ -96,6 +99,7 @@ impl LinkTable {
         Self {
             homes: Homes::new(&map),
             placement: Placement::new(map.clone()),
+            witness_branches: Branch::of_witnesses(&map),
             states: states.collect(),
             versions,
             costs: Mutex::default(),

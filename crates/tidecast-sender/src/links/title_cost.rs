@@ -3,8 +3,10 @@
 use std::sync::{Arc, OnceLock};
 
 use tidecast_wire::catalogue::{LayerIndex, Plan};
+use tidecast_wire::crowding::{SLOT, Sample, Sampling};
 use tidecast_wire::layer_set::LayerSet;
 use tidecast_wire::layout::Layout;
+use tidecast_wire::schedule::Schedule;
 use tidecast_wire::title_id::TitleId;
 
 use super::claims::{Claims, bucket, rate};
@@ -20,6 +22,8 @@ pub struct TitleCost {
     pub(super) key: CostKey,
     /// Element `n` is the rate of the first `n` layers of a channel.
     first_bps: Vec<f64>,
+    /// How many packets of each layer a slot's sample has, on average.
+    sampled: Vec<f64>,
     /// How many layers there are but for the spare.
     pub(super) ordinary: LayerIndex,
     ladder: OnceLock<Vec<Rung>>,
@@ -30,7 +34,12 @@ impl TitleCost {
     /// The cost of the title that has this number.
     pub fn new(number: u32, plan: &Plan, layout: &Layout) -> Self {
         let rates = (0..plan.layers.len() as LayerIndex).map(|layer| plan.rate_bps(layout, layer));
-        Self::of_rates(number, rates, plan.ordinary_layers(), Extras::of(plan))
+        let cost = Self::of_rates(number, rates, plan.ordinary_layers(), Extras::of(plan));
+        let sampled = |layer| {
+            let stride = Sampling::new(Schedule::new(layout, plan, 0, layer)).stride();
+            cost.layer_bps(layer) * SLOT.as_secs_f64() / (stride * layout.packet_bits()) as f64
+        };
+        Self { sampled: (0..cost.layers()).map(sampled).collect(), ..cost }
     }
 
     pub(super) fn of_rates(
@@ -41,7 +50,8 @@ impl TitleCost {
     ) -> Self {
         let mut first_bps = vec![0.0];
         rates.for_each(|bps| first_bps.push(first_bps[first_bps.len() - 1] + bps as f64));
-        Self { key: (number, None), first_bps, ordinary, ladder: OnceLock::new(), extras }
+        let sampled = vec![u64::BITS.into(); first_bps.len() - 1];
+        Self { key: (number, None), first_bps, sampled, ordinary, ladder: OnceLock::new(), extras }
     }
 
     /// How many layers a channel has.
@@ -60,6 +70,19 @@ impl TitleCost {
 
     pub(super) fn layer_bps(&self, layer: LayerIndex) -> f64 {
         self.bps(layer + 1) - self.bps(layer)
+    }
+
+    pub(super) fn sampled_packets(&self, layers: LayerSet) -> f64 {
+        layers.iter().filter_map(|layer| self.sampled.get(usize::from(layer))).sum()
+    }
+
+    /// The rate that a sample's missed packets stand for.
+    pub(super) fn missed_bps(&self, sample: &Sample) -> f64 {
+        let missed = |(layer, missed): (LayerIndex, u64)| {
+            let share = f64::from(missed.count_ones()) / self.sampled.get(usize::from(layer))?;
+            Some(share.min(1.0) * self.layer_bps(layer))
+        };
+        sample.by_layer().filter_map(missed).sum()
     }
 
     /// What a console on this line takes of the ordinary ones among these layers.
@@ -95,11 +118,6 @@ impl Demand {
     /// The ordinary layers that some console would use.
     pub(super) fn wanted(&self) -> LayerSet {
         LayerSet::first(self.usage.wanted.min(self.cost.ordinary))
-    }
-
-    /// The rate of the layers that have members.
-    pub(super) fn held_bps(&self) -> f64 {
-        self.claims.held.iter().map(|layers| self.cost.rate(*layers)).sum()
     }
 
     /// What these layers can cost the link. A few consoles can't make it carry more than their lines do.

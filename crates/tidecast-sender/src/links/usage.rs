@@ -48,12 +48,10 @@ pub struct LinkUsage {
     /// How many of the unreached blame each kind of obstacle.
     #[cbor(n(12), default, skip_if = "is_default")]
     pub obstacles: [u32; Obstacle::ALL.len()],
-    /// How many would take more than is open to them,
-    #[cbor(n(13), default, skip_if = "is_default")]
-    pub held_back: u32,
-    /// and how many of those are not known to leave slowly.
-    #[cbor(n(14), default, skip_if = "is_default")]
-    pub held_back_quick: u32,
+    // Version 0.6 sends fields 13 and 14.
+    /// A bit for each of its witnesses.
+    #[cbor(n(15), default, skip_if = "is_default")]
+    pub witness_branches: u64,
 }
 
 /// One edge's consoles of one title below one link.
@@ -100,8 +98,7 @@ impl LinkUsage {
             relay_bps: rates(self.relay_bps, other.relay_bps),
             deaf_branches: self.deaf_branches | other.deaf_branches,
             repeated: counts(self.repeated, other.repeated),
-            held_back: counts(self.held_back, other.held_back),
-            held_back_quick: counts(self.held_back_quick, other.held_back_quick),
+            witness_branches: self.witness_branches | other.witness_branches,
             obstacles: std::array::from_fn(|at| counts(self.obstacles[at], other.obstacles[at])),
         };
     }

@@ -9,7 +9,7 @@ use tidecast_wire::layout::Layout;
 use tidecast_wire::message::{CALM_REPORTS, Measurements, PROMPT_REPORTS, Reported};
 use tidecast_wire::time::Time;
 
-use crate::base::tuning::{SMALL_FETCH_BLOCKS, SWEEP};
+use crate::base::tuning::SMALL_FETCH_BLOCKS;
 use crate::census::Bytes;
 use crate::links::{Claim, Lines, Reception};
 
@@ -131,18 +131,9 @@ impl Progress {
             .filter(|bps| *bps > 0)
     }
 
-    /// What still holds of its last report on its path, when these closed layers are on trial.
-    pub fn path(&self, now: Time, on_trial: LayerSet) -> PathReport {
-        let (path, age) = (self.latest().0.path, now - self.at);
-        PathReport {
-            // Closed layers are a trial's, and count just long enough for every edge to hear of them.
-            held: if age < SWEEP { self.held | (path.held & on_trial) } else { self.held },
-            testimony: path
-                .testimony
-                .filter(|_| path.trouble().is_none() || age < 2 * CALM_REPORTS),
-            trial: None,
-            ..path
-        }
+    /// What still holds of its last report on its path.
+    pub fn path(&self) -> PathReport {
+        PathReport { held: self.held, ..self.latest().0.path }
     }
 
     /// Its claim on a full link, if it has one of these lines.

@@ -1,5 +1,9 @@
 //! Does for a [summary](crate::summary) what `Channel::hear` does for a packet.
 
+use std::time::Duration;
+
+use tidecast_wire::catalogue::EPOCH_LENGTH;
+use tidecast_wire::crowding::SLOT;
 use tidecast_wire::ids::split_layer_id;
 use tidecast_wire::packet::channel_id_of;
 
@@ -43,7 +47,25 @@ impl Channel {
                 }
             }
         }
+        self.sample_summary(summary, EPOCH_LENGTH * u32::try_from(sequence).ok()? + elapsed);
         Some(())
+    }
+
+    /// Every slot that the summary covers, up to the one of `due`, is taken to be like the whole of it.
+    fn sample_summary(&mut self, summary: &Summary, due: Duration) {
+        let (Some(first), Some(last)) = (summary.slices.first(), summary.slices.last()) else {
+            return;
+        };
+        let slots = (last.during.end - first.during.start).div_duration_f64(SLOT).ceil() as u32;
+        for due in (1..=slots).rev().filter_map(|earlier| due.checked_sub(SLOT * earlier)) {
+            let shares = (0..).zip(&self.layers).filter_map(|(index, layer)| {
+                let layer = layer.as_ref().filter(|it| it.left.is_none())?;
+                let count = summary.groups.iter().find(|it| it.group == layer.group.ip())?;
+                let lost = f64::from(count.lost) / f64::from(count.lost + count.received);
+                Some((index, layer.sampling, lost))
+            });
+            self.sampler.note_shares((due, last.delay), shares);
+        }
     }
 }
 

@@ -7,24 +7,22 @@
 
 use std::time::Duration;
 
-use tidecast_wire::crowding::Testimony;
 use tidecast_wire::time::Time;
 
 use super::RateController;
 use super::beliefs::Beliefs;
 use super::hidden_line::{HiddenLine, Line};
 use super::state::State;
-use super::testimony::OVERFLOW;
-use super::trial::Trials;
 use super::view::Conditions;
 use crate::path::Window;
-use crate::policy::layers::Menu;
 use crate::tuning::*;
 
 /// How long it waits for word of a crowded link, and how long if it loses most packets, as that word may be lost too.
 const PATIENCE: (Duration, Duration) = (Duration::from_millis(4500), Duration::from_millis(2500));
-/// A climb waits only for a neighbour's quick trial to end.
+/// A climb waits only this long.
 const CLIMB_PATIENCE: Duration = Duration::from_millis(800);
+/// A queue that lets less than this share through is overflowing.
+const OVERFLOW: f64 = 0.93;
 /// If it gets under this share of what a full link lets through for this long, its own line is to blame too.
 const OWN_TROUBLE: (f64, Duration) = (0.85, Duration::from_secs(8));
 
@@ -38,17 +36,12 @@ pub(crate) struct LinkWord {
     /// The share that a full one loses.
     pub loss: f64,
     pub is_crowded: bool,
-    pub is_witness: bool,
     pub lower_effort: bool,
-    /// What it may choose from in a trial.
-    pub on_trial: Option<Menu>,
-    pub is_trial_due: bool,
 }
 
 #[derive(Clone, Default)]
 pub(super) struct LinkMemory {
     pub line: HiddenLine,
-    pub trials: Trials,
     /// What was believed when the path was last calm with nothing else on the line.
     pub saved: Option<Saved>,
     /// When it was last calm, when it also lost little, and when it last lost no more than a link explains.
@@ -57,15 +50,12 @@ pub(super) struct LinkMemory {
     was_calm: bool,
     pub clean_at: Time,
     explained_at: Time,
-    /// Until when more than the line is known to carry may be on it.
-    pub unproven_until: Time,
     pub is_crowded: bool,
     is_sitting_out: bool,
     sat_out_at: Time,
     touched_at: Time,
     /// Whether the present congestion may yet prove to be a link's.
     pub is_suspected: bool,
-    testimony: Option<Testimony>,
 }
 
 #[derive(Clone, Copy)]
@@ -76,8 +66,10 @@ pub(super) struct Saved {
 }
 
 impl RateController {
-    pub fn testimony(&self) -> Option<Testimony> {
-        self.link.testimony
+    /// The share of what a queue is offered that it lets through. The rest is lost, or makes it grow.
+    pub(super) fn share_carried(&self, window: &Window<'_>) -> f64 {
+        let unlost = (1.0 - window.loss()) / (1.0 - self.beliefs.own_loss).max(FULL);
+        (unlost * (1.0 - window.growth().max(0.0))).min(1.0)
     }
 
     /// Returns whether the links have decided this turn's layers.
@@ -96,10 +88,9 @@ impl RateController {
             .map_or(1.0, |it| self.share_carried(&it));
         let was_calm = std::mem::replace(&mut self.link.was_calm, is_calm);
         self.note_path(calm, carried > OWN_TROUBLE.0 * (1.0 - word.loss));
-        self.link.testimony = word.is_witness.then(|| self.testify(conditions, is_calm)).flatten();
         let patience = if carried > 0.5 || word.lower_effort { PATIENCE.0 } else { PATIENCE.1 };
         self.link.is_suspected = word.is_crowded && !is_calm && troubled < patience;
-        if self.try_link(conditions, is_calm) || self.sit_out(conditions) {
+        if self.sit_out(conditions) {
             return true;
         }
         match self.state {
@@ -112,12 +103,6 @@ impl RateController {
             }
             _ => self.take_what_has_opened(is_calm),
         }
-    }
-
-    /// Whether the path was calm, or the edges were dealing with it, only moments ago.
-    pub(super) fn is_trouble_new(&self) -> bool {
-        let since = self.link.calm_at.max(self.link.sat_out_at);
-        !self.is_beside_a_rival() && self.link.saved.is_some() && self.now - since < RETRY
     }
 
     pub(super) fn is_beside_a_rival(&self) -> bool {
@@ -141,13 +126,6 @@ impl RateController {
         let (now, age) = (self.now, self.now - self.changed);
         if is_explained {
             self.link.explained_at = now;
-        }
-        if calm.is_some() && age > SILENCE {
-            self.link.unproven_until = now;
-        } else if self.menu.rate(self.on_line(now))
-            > (1.0 + LEAST_STEP) * self.beliefs.available_bps
-        {
-            self.link.unproven_until = now + SILENCE;
         }
         let Some(calm) = calm else { return };
         self.link.calm_at = now;

@@ -27,10 +27,8 @@ mod search;
 mod share;
 mod state;
 mod steady;
-mod testimony;
 #[cfg(test)]
 mod tests;
-mod trial;
 mod view;
 
 use tidecast_wire::time::Time;
@@ -47,7 +45,6 @@ pub(crate) use self::link::LinkWord;
 use self::probing::Probing;
 use self::search::Search;
 use self::state::State;
-pub(crate) use self::trial::Tried;
 pub(crate) use self::view::Conditions;
 use self::view::View;
 use super::layers::{LayerSet, Menu};

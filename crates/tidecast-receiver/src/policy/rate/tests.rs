@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use tidecast_wire::crowding::Testimony;
 
 use super::*;
 use crate::path::{Arrival, Monitor};
@@ -140,17 +139,6 @@ fn a_first_climb_steps_across_a_gap_in_the_open_layers() {
     assert!(home.controller.layers().contains(7), "{} bit/s", home.controller.rate());
 }
 
-#[test]
-fn a_console_that_only_a_gap_holds_back_makes_trials() {
-    let mut home = Home::new(5.5e6);
-    home.play(20.0, home.word(), |_| CALM);
-    let all = home.menu;
-    home.menu = all.only(LayerSet::first(6).with(7).with(8));
-    let word = LinkWord { is_short: true, on_trial: Some(all), is_trial_due: true, ..home.word() };
-    home.play(3.0, word, |_| CALM);
-    assert!(home.controller.last_trial().is_some(), "it holds {}", home.controller.rate());
-}
-
 /// Its first overshoot met a link's trouble too, so it took that layer for more than the link carries.
 #[test]
 fn a_ceiling_does_not_hide_the_line_below_a_crowded_link() {
@@ -163,21 +151,4 @@ fn a_ceiling_does_not_hide_the_line_below_a_crowded_link() {
     home.controller.probing.next = home.now;
     home.play(12.0, home.word(), |_| CALM);
     assert!(home.controller.available_bps() > 9.5e6, "{}", home.controller.available_bps());
-}
-
-/// Such a queue also looks like another download's, and in time like a longer path.
-#[test]
-fn a_witness_keeps_telling_of_a_crowded_link_that_is_a_little_over_full() {
-    for share in [0.97, 0.998] {
-        let mut home = Home::new(14e6);
-        let word = LinkWord { is_witness: true, ..home.word() };
-        home.play(20.0, word, |_| CALM);
-        home.play(4.0, word, |_| (share, 0.045));
-        let mut is_told = || {
-            home.play(1.0, word, |_| (share, 0.045));
-            matches!(home.controller.testimony(), Some(Testimony::Trouble { queue_ms: 1.., .. }))
-        };
-        let seconds = (0..60).filter(|_| is_told()).count();
-        assert!(seconds > 50, "it told of the queue in {seconds} s of 60, with {share} carried");
-    }
 }

@@ -1,39 +1,42 @@
-//! Keeps a link's [room](crate::links::room) up to date with what its consoles see.
+//! Keeps a link's [room](crate::links::room) up to date with what its witnesses see.
 
 use std::time::Duration;
 
-use tidecast_wire::crowding::Trial;
-use tidecast_wire::layer_set::LayerSet;
+use tidecast_wire::crowding::SLOT;
 use tidecast_wire::time::Time;
 
 use super::LinkState;
-use crate::base::tuning::CHANNEL_FILL;
 use crate::links::claims::rate;
+use crate::links::common_loss::{FEWEST_WITNESSES, Jury, read};
+use crate::links::congestion::{LinkPart, SlotReading, Verdict};
 use crate::links::division::Division;
+use crate::links::feedback::Watched;
 use crate::links::link_title::LinkTitle;
 use crate::links::outlook::Outlook;
-use crate::links::title_cost::{Demand, TitleCost};
-use crate::links::witnesses::{Evidence, verdict};
+use crate::links::room::Overflow;
+use crate::links::title_cost::Demand;
+use crate::links::witnesses::Testimony;
 
-/// A link that is cut is tried about this often, by consoles with quick leaves and by those with slow ones.
-const TRIAL_GAPS: (Duration, Duration) = (Duration::from_secs(2), Duration::from_secs(6));
+/// A higher link explains a lower one's loss if it has this share of it.
+const EXPLAINED: f64 = 0.67;
+/// Its reading comes up to this much later.
+const LATER_ABOVE: Duration = Duration::from_secs(1);
 
 impl LinkState {
-    /// Takes in a trial by a console of this title.
-    pub fn note_trial(&mut self, now: Time, cost: &TitleCost, trial: Trial) {
-        let Trial::Gained { layers, carried, met_link } = trial else {
-            return self.room.confirm(now);
-        };
-        if self.room.is_cut(now) {
-            let titles = self.demands();
-            let own = titles.iter().find(|it| it.cost.key == cost.key);
-            let added = layers.without(own.map_or(LayerSet::NONE, |it| it.claims.held(0)));
-            let held_bps: f64 = titles.iter().map(Demand::held_bps).sum();
-            let offered_bps = held_bps + self.unicast_load_bps() + cost.rate(added);
-            // Layers that met no queue have room, and so does the margin that they need to open.
-            let share = if carried < 1000 { f64::from(carried) / 1e3 } else { 1.01 / CHANNEL_FILL };
-            self.room.raise(now, (offered_bps * share) as u64, met_link);
+    /// Takes in a sample from one of this edge's own witnesses, or from another edge's.
+    pub fn hear_sample(&mut self, now: Time, testimony: Testimony, is_own: bool) {
+        if self.own.consoles > 0 {
+            self.samples.add(now, testimony, is_own);
         }
+    }
+
+    pub fn has_new_samples(&self) -> bool {
+        self.samples.has_news()
+    }
+
+    /// Its part in its consoles' trouble, if it has any now.
+    pub fn part(&self, now: Time) -> Option<LinkPart> {
+        Some(self.congestion.part).filter(|it| now < it.until)
     }
 
     /// The fastest line that a console below it has found.
@@ -41,83 +44,80 @@ impl LinkState {
         self.titles.values().filter_map(LinkTitle::fastest_line).max().map(rate)
     }
 
+    /// What following it closely costs this edge. Consoles count at their access links.
+    pub fn watched(&self) -> Watched {
+        let witnesses = self.witnesses.bits().count_ones();
+        let watched = Watched { consoles: self.own.consoles, witnesses };
+        Some(watched).filter(|_| self.supply.is_access && self.outlook.beat.is_some()).unwrap_or_default()
+    }
+
+    /// Reads the new samples, where the links above lose the share `lost_above`. Returns what its
+    /// witnesses have in common, for the next of those.
+    pub fn read_samples(&mut self, now: Time, lost_above: f64) -> Vec<Testimony> {
+        self.samples.review(now);
+        let others = self.others.values().map(|(_, usage)| usage.witness_branches);
+        let branches = others.fold(self.witnesses.bits(), |all, bits| all | bits);
+        let jury = self.jury(branches);
+        let mut shown = Vec::new();
+        for mut slot in self.samples.slots().filter(|it| !self.congestion.has_read(it.number)) {
+            slot.testimonies.retain(|it| it.branch.is_in(branches));
+            let Some((reading, testimony)) = read(&slot.testimonies, jury) else { continue };
+            let is_enough = slot.testimonies.len() >= FEWEST_WITNESSES;
+            let reading = SlotReading { slot: slot.number, heard: slot.heard, reading };
+            shown.push((is_enough.then_some(reading), testimony));
+        }
+        for reading in shown.iter().filter_map(|it| it.0) {
+            self.follow_reading(now, reading, lost_above);
+        }
+        shown.into_iter().map(|it| it.1).collect()
+    }
+
+    /// The samples that the other edges need. A higher link is read only if nearly all its witnesses agree.
+    pub(super) fn tell_samples(&mut self) -> Vec<Testimony> {
+        let own = self.jury(self.witnesses.bits());
+        self.samples.tell(if own.are_homes { 1 } else { Jury { are_homes: true, ..own }.quorum() })
+    }
+
     pub(super) fn demands(&self) -> Vec<Demand> {
         self.titles.values().map(LinkTitle::demand).collect()
     }
 
-    pub(super) fn sees_trouble(&self) -> bool {
-        self.witnesses.sees_trouble() || self.others_evidence.values().any(Evidence::sees_trouble)
-    }
-
-    pub(super) fn hear_witnesses(&mut self, now: Time, titles: &[Demand]) {
-        self.titles
-            .values_mut()
-            .zip(titles)
-            .for_each(|(title, all)| title.note_held(now, &all.claims));
-        if !self.sees_trouble() {
-            return;
-        }
-        let own = self.witnesses.evidence();
-        if let Some(verdict) =
-            verdict(self.others_evidence.values().chain([&own]), self.supply.is_access)
-            && self.room.judged.is_outdated_by(now, verdict.share)
-        {
-            let layers_bps: f64 = self
-                .titles
-                .values()
-                .zip(titles)
-                .map(|(it, all)| it.recent_bps(self.room.judged.until.min(now), &all.claims))
-                .sum();
-            tracing::debug!(?now, ?verdict, layers_bps, "a link is full");
-            self.room.note_verdict(now, verdict, layers_bps + self.unicast_load_bps());
-        }
-    }
-
-    pub(super) fn follow_division(&mut self, now: Time, titles: &[Demand], division: &Division) {
-        if self.room.is_crowded(now) && overlap_bps(titles, division) > self.room.bps(now) as f64 {
-            self.room.expect_full(now);
-        }
+    pub(super) fn follow_division(&mut self, now: Time, division: &Division) {
+        let is_crowded = self.room.is_crowded(now);
         let outlook = Outlook {
             is_short: division.is_short,
-            is_crowded: self.room.is_crowded(now),
+            is_crowded,
             lower_effort: self.room.lower_effort,
-            cut_until: self.room.cut_until,
-            full_until: self.room.full_until,
-            judged: self.room.judged,
-            members: rounded(self.total.consoles.saturating_sub(self.total.unreached)),
-            trial_gaps: self.room.is_cut(now).then(|| self.trial_gaps()),
+            part: self.congestion.part,
+            members: 1 << self.total.consoles.saturating_sub(self.total.unreached).max(1).ilog2(),
+            beat: (is_crowded || self.congestion.is_watched(now)).then_some(self.pace.beat),
         };
-
         self.has_news |= std::mem::replace(&mut self.outlook, outlook) != outlook;
     }
 
-    /// A console with slow leaves overfills the link for seconds, so it seldom makes a trial while others can.
-    fn trial_gaps(&self) -> [Duration; 2] {
-        let [all, quick] = [self.total.held_back, self.total.held_back_quick].map(rounded);
-        let slow = TRIAL_GAPS.1 * if self.total.held_back_quick > 0 { 6 } else { 1 };
-        [TRIAL_GAPS.0 * quick, slow * all].map(|gap| gap * self.room.steadiness())
+    fn jury(&self, branches: u64) -> Jury {
+        Jury { witnesses: branches.count_ones() as usize, are_homes: self.supply.is_access }
     }
 
-    fn unicast_load_bps(&self) -> f64 {
-        self.total.unicast_bps as f64 + self.total.relay_bps as f64
+    fn follow_reading(&mut self, now: Time, reading: SlotReading, lost_above: f64) {
+        let verdict = self.congestion.note(now, reading, SLOT * self.pace.beat.into());
+        tracing::debug!(?now, slot = reading.slot, reading = ?reading.reading, room = self.room.bps(now), load = self.load_bps(reading.heard - SLOT), "read a link");
+        match verdict {
+            Some(Verdict::Overflow { loss, .. }) if lost_above > EXPLAINED * loss => {
+                self.room.take_back(now, now - LATER_ABOVE);
+            }
+            Some(Verdict::Overflow { heard, loss, carried }) => {
+                let carried_bps = carried * self.load_bps(heard - SLOT);
+                self.room.note(now, Overflow { heard, carried_bps, loss }, self.pace.hold);
+            }
+            Some(Verdict::LosesAtAnyLoad { since }) => self.room.take_back(now, since),
+            None => {}
+        }
     }
-}
 
-/// What a link carries while layers open, and those that close in their place have yet to be left.
-fn overlap_bps(titles: &[Demand], division: &Division) -> f64 {
-    let open = |place: usize| division.open(place) & titles[place].wanted();
-    let opens =
-        |(place, title): (usize, &Demand)| !open(place).without(title.claims.open).is_empty();
-    let load = |(place, title): (usize, &Demand)| {
-        title.charge(open(place) | (title.claims.open & title.claims.held(0)))
-    };
-    if titles.iter().enumerate().any(opens) {
-        titles.iter().enumerate().map(load).sum()
-    } else {
-        0.0
+    /// What was offered to the link at that time.
+    fn load_bps(&self, at: Time) -> f64 {
+        let layers_bps: f64 = self.titles.values().map(|it| it.recent_bps(at)).sum();
+        layers_bps + self.total.unicast_bps as f64 + self.total.relay_bps as f64
     }
-}
-
-fn rounded(count: u32) -> u32 {
-    1 << count.max(1).ilog2()
 }

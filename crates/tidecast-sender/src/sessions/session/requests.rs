@@ -51,6 +51,7 @@ impl Session {
                 self.grants.note_confirmed(last, moment, shared)
             }
             Message::Own(Request::Report(measured)) => self.report(measured, context, tell),
+            Message::Own(Request::Sample(sample)) => self.attachment.hear_sample(now, sample),
             Message::Own(Request::Moved(earlier)) => self.progress.earlier = Some(earlier),
             Message::Own(Request::ReportInterval(interval)) => {
                 self.contact.expect_reports(interval)
@@ -151,7 +152,7 @@ impl Session {
         let bytes = self.progress.report(moment.now, measured, &layout, open_bps);
         // A holder may have reported elsewhere since its last request here, and says how much.
         let bytes = if self.is_visit() { self.progress.since_earlier(&layout) } else { bytes };
-        self.follow_report(moment.now, measured.path);
+        self.follow_report(measured.path);
         let was_relayed = before_move.is_some_and(|earlier| earlier.relayed);
         let is_relayed = was_relayed || self.needs(moment.now).relayed.is_some();
         let routes = Routes { is_repeated: measured.repeater.is_some(), is_relayed };

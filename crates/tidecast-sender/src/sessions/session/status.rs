@@ -68,8 +68,7 @@ impl Session {
             reception: self.progress.reception,
             repeater: self.progress.latest().0.repeater.filter(|_| self.grants.is_member()),
             obstacle,
-            path: self.progress.path(now, self.told_advice.on_trial),
-            testified: self.progress.latest().0.path.trouble().map(|_| self.progress.latest().1),
+            path: self.progress.path(),
             claim: self.claim,
             ignores_gaps: self.identity.max_channels == DEFAULT_MAX_CHANNELS,
             lot: self.lot,
@@ -77,14 +76,10 @@ impl Session {
     }
 
     /// Takes in what a new report means for its links.
-    pub(super) fn follow_report(&mut self, now: Time, path: PathReport) {
+    pub(super) fn follow_report(&mut self, path: PathReport) {
         self.progress.held = path.held & self.told_open();
         let lines = self.attachment.table().lines(self.attachment.link());
         self.claim = self.progress.claim(&self.grants.title().layout, lines);
-        if let Some(trial) = path.trial {
-            self.attachment.update(now, self.needs(now));
-            self.attachment.note_trial(now, trial);
-        }
     }
 
     /// Brings its links up to date, and tells the console of any change that it would act on. The
@@ -101,17 +96,13 @@ impl Session {
         self.attachment.update(moment.now, self.needs(moment.now));
         self.contact.is_link_jammed = self.attachment.is_jammed();
         let (layers, opening) = (self.progress.layers(), self.attachment.opening());
-        let (advice, mut reach) = (self.attachment.advice(moment.now), opening);
-        // Unless another link has them open, closed layers stop at the sender, and so need no leave.
-        if advice.full_ms == 0 || advice.lower_effort {
-            reach[0] = reach[0].max(advice.on_trial.height());
-        }
-        self.grants.allow(layers, reach, shared);
+        let advice = self.attachment.advice(moment.now);
+        self.grants.allow(layers, opening, shared);
         self.follow_relays(moment.now, shared);
         self.relays.follow_share(moment.now, &self.attachment, tell);
         let (told, told_spare, then) = self.told;
         let usable = |opening: Opening| opening.map(|open| open.min(layers.max(1)));
-        let acts_on = |it: LinkAdvice| (it.gaps & LayerSet::first(layers), it.on_trial.is_empty());
+        let acts_on = |it: LinkAdvice| (it.gaps & LayerSet::first(layers), it.is_witness, it.beat);
         let told_full_until = then + Duration::from_millis(self.told_advice.full_ms.into());
         let is_between_relays =
             |has_relays| (has_relays || told_spare.1) && !self.fetches.is_empty();

@@ -1,0 +1,48 @@
+//! Keeps what crowded links cost an edge in packets within a budget, however many they are.
+
+use std::time::Duration;
+
+use tidecast_wire::crowding::{CALM_BEAT, SLOT};
+
+/// The packets a second, sent and received, that samples may take, and that word of cuts may. Together
+/// they take about a core.
+const BUDGET: (f64, f64) = (20_000.0, 30_000.0);
+/// A sample and its acknowledgement.
+const SAMPLE_PACKETS: f64 = 2.0;
+/// Each time that a link's room grows until it overflows, a console is sent about two statuses, and acknowledges them.
+const CUT_PACKETS: f64 = 4.0;
+/// The fewest slots between a witness's samples of trouble that lasts.
+const QUICKEST_BEAT: u8 = 2;
+
+/// An edge's own consoles on the links that it watches, and how many of those are witnesses.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Watched {
+    pub consoles: u32,
+    pub witnesses: u32,
+}
+
+/// How fast an edge can afford to follow those links.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) struct Pace {
+    /// The slots between samples. It is a power of two, so that edges with different paces have slots in common.
+    pub beat: u8,
+    /// The least time for which an estimate holds.
+    pub hold: Duration,
+}
+
+impl Default for Pace {
+    fn default() -> Self {
+        Watched::default().pace()
+    }
+}
+
+impl Watched {
+    pub fn pace(self) -> Pace {
+        let seconds = f64::from(self.witnesses) * SAMPLE_PACKETS / BUDGET.0;
+        let slots = (seconds / SLOT.as_secs_f64()).ceil().min(CALM_BEAT.into()) as u8;
+        Pace {
+            beat: slots.max(QUICKEST_BEAT).next_power_of_two(),
+            hold: Duration::from_secs_f64(f64::from(self.consoles) * CUT_PACKETS / BUDGET.1),
+        }
+    }
+}
