@@ -17,7 +17,7 @@ const OUTGROWN: f64 = 0.75;
 /// Samples of so many slots of a new trouble go at once, if the ration allows.
 const FIRST_SLOTS: u32 = 3;
 /// A witness sends one sample for each beat in the long run, and saves up this many.
-const SAVED_SAMPLES: u32 = 9;
+const SAVED_SAMPLES: u32 = 5;
 
 #[derive(Default)]
 pub(crate) struct LinkNews {
@@ -61,9 +61,15 @@ impl LinkNews {
         // A fleet that has been restored counts its slots anew.
         let troubles = &channel.sampler.troubles;
         let has_gone_back = troubles.back()?.sample.slot < self.slot;
+        let (beat, is_watched) = (beat(transfer).into(), transfer.status.advice.beat.is_some());
         let is_due = |it: &&Trouble| {
-            let is_first = it.slots <= FIRST_SLOTS && self.samples.free_at() <= now;
-            is_first || it.sample.slot.is_multiple_of(beat(transfer).into())
+            let is_beat = it.sample.slot.is_multiple_of(beat);
+            let is_first = |slots| (1..=FIRST_SLOTS).contains(&slots) && self.samples.free_at() <= now;
+            match is_watched {
+                true => is_beat || is_first(it.slots),
+                // Most queues are a home's own, and so is the loss just after a join.
+                false => is_beat && it.lossy_slots > 0 || is_first(it.lossy_slots) && it.is_steady,
+            }
         };
         troubles.iter().filter(|it| has_gone_back || it.sample.slot > self.slot).find(is_due)
     }

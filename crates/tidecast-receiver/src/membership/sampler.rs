@@ -19,6 +19,8 @@ const LAST_PART: Duration = Duration::from_millis(130);
 const LONGEST_QUEUE: f64 = 4.0;
 /// With no queue, trouble is the loss of so many sampled packets and this share of the rest.
 const HEAVY: (f64, f64) = (2.0, 0.04);
+/// A join that overfills its own line does so within this many slots.
+const STEADY_SLOTS: u64 = 5;
 /// Trouble is kept for so many slots, as a turn may come only after several.
 const KEPT: u64 = 4;
 
@@ -27,6 +29,10 @@ const KEPT: u64 = 4;
 pub(crate) struct Trouble {
     pub sample: Sample,
     pub slots: u32,
+    /// How many in a row have lost packets.
+    pub lossy_slots: u32,
+    /// Whether it had joined no layer for a while.
+    pub is_steady: bool,
 }
 
 #[derive(Default)]
@@ -169,6 +175,9 @@ impl Sampler {
         }
         let earlier = self.troubles.back().filter(|it| it.sample.slot + 1 == slot);
         let slots = earlier.map_or(1, |it| it.slots.saturating_add(1));
-        self.troubles.push_back(Trouble { sample, slots });
+        let lossy_slots = earlier.map_or(0, |it| it.lossy_slots).saturating_add(1);
+        let lossy_slots = if lost > 0 { lossy_slots } else { 0 };
+        let is_steady = self.layers.iter().flatten().all(|(_, first)| first + STEADY_SLOTS < slot);
+        self.troubles.push_back(Trouble { sample, slots, lossy_slots, is_steady });
     }
 }

@@ -105,9 +105,11 @@ pub struct Claims {
     /// The layers of each channel that any of them holds. Channels past the end have none.
     #[n(2)]
     pub(super) held: Vec<LayerSet>,
-    /// The layers of the first channel that some of them may be on.
+    /// The layers of the first channel that are chosen for them, and those of which they have been told.
     #[n(3)]
     pub(super) open: LayerSet,
+    #[cbor(n(6), default)]
+    pub(super) open_now: LayerSet,
     /// How many would join the layers of a gap.
     #[n(4)]
     pub(super) ignoring_gaps: u64,
@@ -135,7 +137,7 @@ impl Claims {
         self.held.iter_mut().zip(&other.held).for_each(|(own, other)| *own = *own | *other);
         self.ignoring_gaps = self.ignoring_gaps.saturating_add(other.ignoring_gaps);
         self.fastest_line = self.fastest_line.max(other.fastest_line);
-        self.open = self.open | other.open;
+        (self.open, self.open_now) = (self.open | other.open, self.open_now | other.open_now);
     }
 
     /// The most that the consoles would make the link carry, as far as that is known.

@@ -16,7 +16,8 @@ use tidecast_wire::time::Time;
 use super::branch::{Branch, Branches};
 use super::claims::{Claims, Member};
 use super::congestion::Congestion;
-use super::division::{Opening, Supply, divide};
+use super::handover::{Change, waiting};
+use super::division::{Division, Opening, Supply, divide};
 use super::feedback::Pace;
 use super::jam::Jam;
 use super::link_title::LinkTitle;
@@ -26,7 +27,7 @@ use super::queue::{Class, UnicastQueue};
 use super::room::{Estimate, Room};
 use super::slow_start::SlowStart;
 use super::status::LinkStatus;
-use super::title_cost::{CostKey, TitleCost};
+use super::title_cost::{CostKey, Demand, TitleCost};
 use super::usage::{LinkUsage, TitleUsage};
 use super::witnesses::{Samples, Testimony};
 use crate::base::tuning::{BURST, BUSY_REVIEW, EVEN_SHARE, HOLD, IDLE_REVIEW, MINORITY_SHARE};
@@ -346,14 +347,10 @@ impl LinkState {
         self.room_bps = self.room.is_cut(now).then_some(rate_bps);
         let division = divide(Supply { rate_bps, ..self.supply }, &self.total, &titles);
         (self.multicast_bps, self.unicast_bps) = (division.multicast_bps, division.unicast_bps);
+        tracing::debug!(?now, rate_bps, open = ?Vec::from_iter(titles.iter().enumerate().map(|(p, t)| (t.usage.crowd, t.cost.rate(division.open(p) & t.wanted()) as u64 / 1000, division.open(p), t.claims.held.first().map_or(0, |h| t.cost.rate(*h) as u64 / 1000)))), "XDIV");
         self.follow_division(now, &division);
         self.has_news |= signs != self.signs();
-        for (title, opening) in
-            self.titles.values_mut().zip(division.openings.into_iter().zip(division.gaps))
-        {
-            let opening = title.has_consoles().then_some(opening);
-            self.has_news |= mem::replace(&mut title.opening, opening) != opening;
-        }
+        self.open_chosen(now, &titles, &division, rate_bps);
 
         // A rise in its own demand counts only once the others have heard of it, as theirs may have
         // risen too.
@@ -363,6 +360,22 @@ impl LinkState {
         let share = (own + even / self.edges()) / (all + even);
         let limit_bps = self.slow_start.as_ref().map_or(u64::MAX, SlowStart::limit_bps);
         self.queue.set_rate(now, limit_bps.min((share * self.unicast_bps as f64) as u64));
+    }
+
+    fn open_chosen(&mut self, now: Time, titles: &[Demand], division: &Division, rate_bps: u64) {
+        let changes = self.titles.values().zip(titles).enumerate().map(|(place, (it, title))| {
+            let chosen = division.open(place);
+            Change { title, chosen, flowing: it.flowing(now, 0) | (title.claims.open_now & chosen) }
+        });
+        let waiting = waiting(&Vec::from_iter(changes), rate_bps as f64 * super::knob("OVER", 1.0));
+        for (place, (title, waiting)) in self.titles.values_mut().zip(waiting).enumerate() {
+            let (mut opening, open) = (division.openings[place], division.open(place).without(waiting));
+            opening[0] = open.height();
+            let opening = (opening, LayerSet::first(open.height()).without(open));
+            let opening = title.has_consoles().then_some(opening);
+            title.chosen = if title.has_consoles() { division.open(place) } else { LayerSet::NONE };
+            self.has_news |= mem::replace(&mut title.opening, opening) != opening;
+        }
     }
 
     /// What its consoles act on, besides their titles' openings.

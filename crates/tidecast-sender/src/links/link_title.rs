@@ -1,7 +1,6 @@
 //! One title's consoles below one link: this edge's, and the other edges'.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -17,8 +16,8 @@ use super::title_cost::{Demand, TitleCost};
 use super::usage::TitleUsage;
 use crate::base::tally::Tally;
 
-/// A layer that consoles have left may still show in what witnesses say for this long.
-const LINGERING: Duration = Duration::from_millis(2600);
+/// A layer may stay on the link for this long after its last member has been told to leave it.
+const LINGERING: Duration = Duration::from_millis(2200);
 
 pub(super) struct LinkTitle {
     pub cost: Arc<TitleCost>,
@@ -38,20 +37,21 @@ pub(super) struct LinkTitle {
     pub others: BTreeMap<EdgeId, (Time, (TitleUsage, Claims))>,
     /// What is open, and the gaps in that. It is set while this edge has consoles of the title.
     pub opening: Option<(Opening, LayerSet)>,
+    /// The layers of its first channel that are open, or will be once there is room.
+    pub chosen: LayerSet,
 }
 
-/// A time in which the same layers of each channel were held, and the same of the first were open.
+/// A time in which the same layers of each channel were held.
 struct Spell {
-    during: Range<Time>,
     held: Vec<LayerSet>,
-    open: LayerSet,
+    ended: Time,
 }
 
 impl LinkTitle {
     pub fn new(cost: Arc<TitleCost>) -> Self {
         let (wanted, flowing, crowd, lines_bps, claims, is_told, others, opening) =
             Default::default();
-        let (holders, recent, by_unicast) = Default::default();
+        let (holders, recent, by_unicast, chosen) = Default::default();
         Self {
             cost,
             by_unicast,
@@ -65,6 +65,7 @@ impl LinkTitle {
             is_told,
             others,
             opening,
+            chosen,
         }
     }
 
@@ -92,25 +93,29 @@ impl LinkTitle {
     }
 
     pub fn note_held(&mut self, now: Time, all: &Claims) {
-        self.recent.last_mut().into_iter().for_each(|last| last.during.end = now);
-        self.recent.retain(|it| now - it.during.end < 2 * LINGERING);
-        if self.recent.last().is_none_or(|last| (&last.held, last.open) != (&all.held, all.open)) {
-            self.recent.push(Spell { during: now..now, held: all.held.clone(), open: all.open });
+        self.recent.last_mut().into_iter().for_each(|last| last.ended = now);
+        self.recent.retain(|it| now - it.ended < 2 * LINGERING);
+        if self.recent.last().is_none_or(|last| last.held != all.held) {
+            self.recent.push(Spell { held: all.held.clone(), ended: now });
         }
     }
 
-    /// The rate of the layers that may have been on the link at that time, as leaves can be slow.
-    pub fn recent_bps(&self, at: Time) -> f64 {
-        let begun = &self.recent[..self.recent.partition_point(|it| it.during.start <= at).max(1).min(self.recent.len())];
-        let Some((then, earlier)) = begun.split_last() else { return 0.0 };
-        let layers = |channel: usize| {
-            let held = |it: &Spell| it.held.get(channel).copied().unwrap_or_default();
-            let lately = earlier.iter().filter(|it| at - it.during.end < LINGERING).map(held);
-            let lately = lately.fold(LayerSet::NONE, |union, set| union | set);
-            // Consoles in trouble come and go on the open layers, and too much of that would be counted.
-            held(then) | if channel == 0 { lately.without(then.open) } else { lately }
-        };
-        (0..MAX_CHANNELS).map(|channel| self.cost.rate(layers(channel))).sum()
+    /// The layers of a channel that may be on the link, as leaves can be slow.
+    pub fn flowing(&self, now: Time, channel: usize) -> LayerSet {
+        let Some((latest, earlier)) = self.recent.split_last() else { return LayerSet::NONE };
+        let held = |it: &Spell| it.held.get(channel).copied().unwrap_or_default();
+        let lately = earlier.iter().filter(|it| now - it.ended < LINGERING.mul_f64(super::knob("LING", 1.0))).map(held);
+        lately.fold(held(latest), |union, set| union | set)
+    }
+
+    /// The layers of its first channel that this edge has open.
+    pub fn open(&self) -> LayerSet {
+        self.opening.map_or(LayerSet::NONE, |(opening, gaps)| LayerSet::first(opening[0]).without(gaps))
+    }
+
+    /// The rate of the layers that may have been on the link at any time since then.
+    pub fn most_bps_since(&self, since: Time) -> f64 {
+        (0..MAX_CHANNELS).map(|channel| self.cost.rate(self.flowing(since, channel))).sum()
     }
 
     pub fn own(&self) -> (TitleUsage, Claims) {
@@ -121,8 +126,9 @@ impl LinkTitle {
             flowing: self.flowing.each_ref().map(Tally::most),
             lines_bps: self.lines_bps,
         };
-        let (mut claims, (opening, gaps)) = (self.claims.clone(), self.opening.unwrap_or_default());
-        claims.open = LayerSet::first(opening[0].min(usage.wanted)).without(gaps);
+        let mut claims = self.claims.clone();
+        claims.open_now = self.open() & LayerSet::first(usage.wanted);
+        claims.open = self.chosen & LayerSet::first(usage.wanted);
         for (place, _) in self.holders.iter() {
             let channel = usize::from(place) / MAX_LAYERS;
             claims.held.resize(channel + 1, LayerSet::NONE);

@@ -14,6 +14,7 @@ mod congestion;
 mod division;
 mod extras;
 mod feedback;
+mod handover;
 mod histogram;
 mod home;
 mod jam;

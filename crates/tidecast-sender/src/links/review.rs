@@ -122,6 +122,7 @@ impl LinkReview {
                 *next = link;
                 break;
             }
+            let _span = tracing::debug_span!("review", edge = me.0, link).entered();
             let has_read = read_samples(table, link, now);
             let mut state = table.state(link);
             state.pace = *pace;
@@ -132,7 +133,7 @@ impl LinkReview {
                 table.note_news(link);
             }
             let Some(Word { usage, room, titles, samples }) = word else { continue };
-            tracing::debug!(?now, edge = me.0, status = ?state.status(&table.map.link(link).name, &Default::default(), None), "reviewed a link");
+            tracing::debug!(?now, status = ?state.status(&table.map.link(link).name, &Default::default(), None), "reviewed a link");
             let edges = catalogue.edges.keys().copied();
             // A relay may report to any edge, and is told by that which titles are in demand.
             let has_demand =

@@ -2,17 +2,19 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use tidecast_sender::SessionId;
 use tidecast_sender::links::LinkStatus;
-use tidecast_wire::crowding::{PathReport, Testimony, Trial};
+use tidecast_wire::catalogue::EPOCH_LENGTH;
+use tidecast_wire::crowding::{PathReport, SLOT, Sample, slot_at};
 use tidecast_wire::layer_set::LayerSet;
 use tidecast_wire::message::{ChannelStatus, Measurements, Request};
 use tidecast_wire::network_map::{Description, Link, NetworkMap};
 
 use crate::fleet::Fleet;
 use crate::test_shard::console_address;
-use crate::{Edge, LINE_BPS, room_for};
+use crate::{Edge, LAYERS, LINE_BPS, room_for};
 
 /// Each of four nodes has so many consoles, all of them witnesses.
 const HOMES: usize = 8;
@@ -37,7 +39,7 @@ fn fleet() -> Fleet {
     (0..3).for_each(|edge| fleet.edge(edge).catalogue.network = Some(map.clone()));
     fleet.run(1000);
     ALL.for_each(|console| fleet.shards[console % 3].enrol(console));
-    testify(&mut fleet, 2, |_| Testimony::Calm);
+    play(&mut fleet, 10, |_| CALM);
     fleet
 }
 
@@ -45,29 +47,52 @@ fn told(fleet: &Fleet, console: SessionId) -> &ChannelStatus {
     &fleet.shards[console % 3].transcript.statuses[&console]
 }
 
-fn report(fleet: &mut Fleet, console: SessionId, testimony: Testimony, trial: Option<Trial>) {
-    let path = PathReport {
-        held: LayerSet::first(3),
-        testimony: Some(testimony),
-        trial,
-        ..PathReport::default()
+/// The trouble that a console says it has.
+#[derive(Clone, Copy)]
+struct Trouble {
+    /// The share of each layer that it misses, and where in a sample that begins.
+    lost: f64,
+    first_bit: u32,
+    queue_ms: u16,
+}
+
+const CALM: Option<Trouble> = None;
+const HALF: Trouble = Trouble { lost: 0.5, first_bit: 0, queue_ms: 35 };
+const EVERYTHING: Trouble = Trouble { lost: 1.0, ..HALF };
+
+fn open(fleet: &Fleet, console: SessionId) -> LayerSet {
+    let status = fleet.shards[console % 3].transcript.statuses.get(&console);
+    status.map_or(LayerSet::first(3), |it| it.open(0))
+}
+
+fn now(fleet: &Fleet) -> Duration {
+    fleet.shards[0].edge.now.0
+}
+
+fn send_sample(fleet: &mut Fleet, console: SessionId, slot: u64, trouble: Trouble) {
+    let missed = |layer: u8| {
+        let sampled = f64::from(LAYERS[usize::from(layer)]) * SLOT.div_duration_f64(EPOCH_LENGTH);
+        ((1_u64 << (trouble.lost * sampled).round() as u32) - 1) << trouble.first_bit
     };
-    let open = fleet.shards[console % 3].transcript.statuses.get(&console).map(|it| it.open(0));
-    let path = PathReport { held: open.unwrap_or(path.held), ..path };
-    let measurements = Measurements { missing_blocks: 1, layers: 3, path, ..Default::default() };
-    fleet.shards[console % 3].say(console, Request::Report(measurements));
+    let layers = open(fleet, console);
+    let (missed, queue_ms) = (layers.iter().map(missed).collect(), trouble.queue_ms);
+    let sample = Sample { slot, layers, missed, queue_ms, ..Sample::default() };
+    fleet.shards[console % 3].say(console, Request::Sample(sample));
 }
 
-/// Every console says this once a second.
-fn testify(fleet: &mut Fleet, seconds: u32, says: impl Fn(SessionId) -> Testimony) {
-    for _ in 0..seconds {
-        ALL.for_each(|console| report(fleet, console, says(console), None));
-        fleet.run(1000);
+/// For so many slots, every console holds all that is open, and tells of this trouble.
+fn play(fleet: &mut Fleet, slots: u32, says: impl Fn(SessionId) -> Option<Trouble>) {
+    for _ in 0..slots {
+        for console in ALL {
+            let path = PathReport { held: open(fleet, console), is_sampling: true, ..Default::default() };
+            let report = Measurements { missing_blocks: 1, layers: 3, path, ..Default::default() };
+            fleet.shards[console % 3].say(console, Request::Report(report));
+            if let Some(trouble) = says(console) {
+                send_sample(fleet, console, slot_at(now(fleet)), trouble);
+            }
+        }
+        fleet.run(SLOT.as_millis() as u64);
     }
-}
-
-fn queue_if(is_queued: bool, carried: u16) -> Testimony {
-    if is_queued { Testimony::Trouble { carried, queue_ms: 35 } } else { Testimony::Calm }
 }
 
 fn cut_links(fleet: &Fleet) -> Vec<String> {
@@ -80,8 +105,8 @@ fn cut_links(fleet: &Fleet) -> Vec<String> {
 /// A fleet whose first node has just been found to carry half of its three layers' rate.
 fn cut() -> Fleet {
     let mut fleet = fleet();
-    testify(&mut fleet, 1, |console| queue_if(console < HOMES, 500));
-    testify(&mut fleet, 1, |_| Testimony::Calm);
+    play(&mut fleet, 5, |console| (console < HOMES).then_some(HALF));
+    play(&mut fleet, 5, |_| CALM);
     fleet
 }
 
@@ -91,6 +116,7 @@ fn a_full_link_closes_layers_and_says_so_only_to_its_own_consoles() {
     assert_eq!(cut_links(&fleet), ["node-0"]);
     for status in (0..HOMES).map(|console| told(&fleet, console)) {
         assert!(status.open(0) == LayerSet::first(2) && status.advice.full_ms > 0, "{status:?}");
+        assert!((450..550).contains(&status.advice.lost) && status.advice.queue_ms == 35, "{status:?}");
     }
     let statuses = fleet.shards.iter().flat_map(|shard| &shard.transcript.statuses);
     for (_, status) in statuses.filter(|(console, _)| **console >= HOMES) {
@@ -98,42 +124,63 @@ fn a_full_link_closes_layers_and_says_so_only_to_its_own_consoles() {
     }
 }
 
-#[test]
-fn an_estimate_expires_unless_trials_confirm_it() {
-    for (trial, layers) in [(None, 3), (Some(Trial::NoRoom), 2)] {
-        let mut fleet = cut();
-        for _ in 0..10 {
-            testify(&mut fleet, 3, |_| Testimony::Calm);
-            report(&mut fleet, 1, Testimony::Calm, trial);
-        }
-        assert_eq!(told(&fleet, 0).open(0), LayerSet::first(layers));
-        assert_eq!(cut_links(&fleet).is_empty(), trial.is_none());
+/// How long it takes until all of the first node's consoles have every layer again.
+fn time_to_reopen(fleet: &mut Fleet, meanwhile: impl Fn(&mut Fleet)) -> Duration {
+    let began = now(fleet);
+    while (0..HOMES).any(|console| open(fleet, console) != LayerSet::first(3)) {
+        assert!(now(fleet) - began < Duration::from_secs(60), "the cut never ends");
+        meanwhile(fleet);
+        play(fleet, 1, |_| CALM);
     }
+    now(fleet) - began
 }
 
 #[test]
-fn one_consoles_trial_opens_layers_on_every_edge() {
-    let mut fleet = cut();
-    testify(&mut fleet, 2, |_| Testimony::Calm);
-    let trial = Trial::Gained { layers: LayerSet::first(3), carried: 1000, met_link: false };
-    report(&mut fleet, 1, Testimony::Calm, Some(trial));
-    fleet.run(1200);
-    (0..HOMES).for_each(|console| assert_eq!(told(&fleet, console).open(0), LayerSet::first(3)));
+fn a_cut_ends_on_every_edge_unless_the_link_overflows_again() {
+    let mut healed = cut();
+    play(&mut healed, 150, |_| CALM);
+    assert!(open(&healed, 0) == LayerSet::first(3) && cut_links(&healed).is_empty());
+
+    let (mut still_full, mut overfull_slots) = (cut(), 0);
+    for _ in 0..300 {
+        let is_overfull = (0..HOMES).all(|it| open(&still_full, it) == LayerSet::first(3));
+        overfull_slots += u32::from(is_overfull);
+        play(&mut still_full, 1, |console| (is_overfull && console < HOMES).then_some(HALF));
+        assert!(open(&still_full, 0).len() >= 2);
+    }
+    assert!(cut_links(&still_full) == ["node-0"] && overfull_slots < 20, "{overfull_slots}");
 }
 
 #[test]
 fn half_of_every_links_homes_cut_nothing_whatever_they_say() {
     let mut fleet = fleet();
-    for _ in 0..10 {
-        testify(&mut fleet, 1, |console| queue_if(console % 2 == 0, 1));
+    for _ in 0..50 {
+        play(&mut fleet, 1, |console| (console % 2 == 0).then_some(EVERYTHING));
         assert_eq!(cut_links(&fleet), [""; 0]);
+    }
+}
+
+#[test]
+fn homes_that_all_lose_much_but_not_the_same_packets_cut_nothing() {
+    let mut fleet = fleet();
+    let own = |console| Trouble { first_bit: 6 * (console % HOMES) as u32, ..HALF };
+    play(&mut fleet, 50, |console| Some(own(console)));
+    assert_eq!(cut_links(&fleet), [""; 0]);
+}
+
+#[test]
+fn two_homes_of_eight_do_not_stop_a_cut_by_lying_or_by_losing_their_samples() {
+    for says in [CALM, Some(Trouble { lost: 0.0, first_bit: 0, queue_ms: 0 })] {
+        let mut fleet = fleet();
+        play(&mut fleet, 5, |console| if console < 2 { says } else { (console < HOMES).then_some(HALF) });
+        assert_eq!(open(&fleet, 4), LayerSet::first(2));
     }
 }
 
 #[test]
 fn three_full_nodes_of_four_do_not_cut_the_backbone() {
     let mut fleet = fleet();
-    testify(&mut fleet, 10, |console| queue_if(console < 3 * HOMES, 500));
+    play(&mut fleet, 50, |console| (console < 3 * HOMES).then_some(HALF));
     assert_eq!(cut_links(&fleet), ["node-0", "node-1", "node-2"]);
 }
 
@@ -141,42 +188,56 @@ fn three_full_nodes_of_four_do_not_cut_the_backbone() {
 fn nodes_that_fill_one_after_another_do_not_cut_the_backbone() {
     let mut fleet = fleet();
     for node in 0..4 {
-        for console in node * HOMES..(node + 1) * HOMES {
-            report(&mut fleet, console, queue_if(true, 500), None);
-        }
-        fleet.run(1500);
+        play(&mut fleet, 7, |console| (console / HOMES == node).then_some(HALF));
     }
     assert_eq!(cut_links(&fleet), ["node-0", "node-1", "node-2", "node-3"]);
 }
 
 #[test]
-fn three_liars_of_eight_do_not_deepen_a_true_cut() {
+fn what_every_node_misses_is_charged_to_the_backbone_alone() {
     let mut fleet = fleet();
-    testify(&mut fleet, 1, |console| queue_if(console < 3, 1));
-    testify(&mut fleet, 2, |console| queue_if(console < HOMES, if console < 3 { 1 } else { 500 }));
-    assert_eq!(told(&fleet, 4).open(0), LayerSet::first(2));
+    play(&mut fleet, 5, |_| Some(HALF));
+    play(&mut fleet, 5, |_| CALM);
+    assert_eq!(cut_links(&fleet), ["backbone"]);
+    ALL.for_each(|console| assert_eq!(open(&fleet, console), LayerSet::first(2)));
 }
 
 #[test]
-fn a_liar_that_confirms_a_cut_does_not_keep_an_honest_trial_from_ending_it() {
-    let mut fleet = cut();
-    for _ in 0..6 {
-        testify(&mut fleet, 1, |_| Testimony::Calm);
-        (0..100).for_each(|_| report(&mut fleet, 0, Testimony::Calm, Some(Trial::NoRoom)));
+fn a_loss_that_no_cut_lessens_is_not_cut_for_long() {
+    let mut fleet = fleet();
+    let noise = Trouble { lost: 0.2, first_bit: 0, queue_ms: 0 };
+    play(&mut fleet, 40, |console| (console < HOMES).then_some(noise));
+    for _ in 0..200 {
+        play(&mut fleet, 1, |console| (console < HOMES).then_some(noise));
+        assert_eq!(open(&fleet, 0), LayerSet::first(3));
     }
-    fleet.run(500);
-    let trial = Trial::Gained { layers: LayerSet::first(3), carried: 1000, met_link: false };
-    report(&mut fleet, 1, Testimony::Calm, Some(trial));
-    (0..100).for_each(|_| report(&mut fleet, 0, Testimony::Calm, Some(Trial::NoRoom)));
-    fleet.run(1200);
-    assert_eq!(told(&fleet, 3).open(0), LayerSet::first(3));
 }
 
-/// A known issue. The same reports come from a full link on which two homes lie.
+#[test]
+fn three_liars_of_eight_do_not_deepen_a_true_cut() {
+    let mut fleet = fleet();
+    play(&mut fleet, 5, |console| (console < 3).then_some(EVERYTHING));
+    play(&mut fleet, 10, |it| (it < HOMES).then_some(if it < 3 { EVERYTHING } else { HALF }));
+    assert_eq!(open(&fleet, 4), LayerSet::first(2));
+}
+
+#[test]
+fn liars_that_flood_their_edges_do_not_keep_a_cut_from_ending() {
+    let flood = |fleet: &mut Fleet| {
+        for (console, nth) in (0..3).flat_map(|console| (0..100).map(move |nth| (console, nth))) {
+            send_sample(fleet, console, slot_at(now(fleet)) + nth, EVERYTHING);
+        }
+    };
+    let took = time_to_reopen(&mut cut(), flood);
+    assert_eq!(took, time_to_reopen(&mut cut(), |_| {}));
+    assert!(took <= Duration::from_millis(7700), "{took:?}");
+}
+
+/// A known issue. The same samples come from a full link on which two homes lie.
 #[test]
 #[should_panic(expected = "node-0")]
 fn most_of_a_links_homes_cannot_cut_it_by_lying() {
     let mut fleet = fleet();
-    testify(&mut fleet, 2, |console| queue_if(console < 6, 1));
+    play(&mut fleet, 10, |console| (console < 6).then_some(EVERYTHING));
     assert_eq!(cut_links(&fleet), [""; 0]);
 }

@@ -115,9 +115,9 @@ impl LinkState {
         }
     }
 
-    /// What was offered to the link at that time.
-    fn load_bps(&self, at: Time) -> f64 {
-        let layers_bps: f64 = self.titles.values().map(|it| it.recent_bps(at)).sum();
+    /// The most that has been offered to the link since then. A reading errs high, as the next can lower it.
+    fn load_bps(&self, since: Time) -> f64 {
+        let layers_bps: f64 = self.titles.values().map(|it| it.most_bps_since(since)).sum();
         layers_bps + self.total.unicast_bps as f64 + self.total.relay_bps as f64
     }
 }
