@@ -64,7 +64,8 @@ impl LinkNews {
         let (beat, is_watched) = (beat(transfer).into(), transfer.status.advice.beat.is_some());
         let is_due = |it: &&Trouble| {
             let is_beat = it.sample.slot.is_multiple_of(beat);
-            let is_first = |slots| (1..=FIRST_SLOTS).contains(&slots) && self.samples.free_at() <= now;
+            let is_first =
+                |slots| (1..=FIRST_SLOTS).contains(&slots) && self.samples.free_at() <= now;
             match is_watched {
                 true => is_beat || is_first(it.slots),
                 // Most queues are a home's own, and so is the loss just after a join.

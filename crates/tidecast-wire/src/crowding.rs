@@ -157,3 +157,29 @@ pub struct LinkAdvice {
 pub fn is_default<T: Default + PartialEq>(value: &T) -> bool {
     *value == T::default()
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::catalogue::Plan;
+    use crate::ids::ObjectId;
+    use crate::layout::Layout;
+
+    #[test]
+    fn a_slots_bits_are_those_of_its_packets_and_no_two_share_one() {
+        let layout = Layout::new(ObjectId([1; 32]), 1 << 26, 14).unwrap();
+        for packets in [7, 50, 130, 3149, 3150, 3201, 6400, 213_337] {
+            let plan = Plan { layers: vec![packets], channels: vec![0..1], ..Plan::default() };
+            let schedule = Schedule::new(&layout, &plan, 0, 0);
+            let (sampling, mut bits) = (Sampling::new(schedule), [0; EPOCH_SLOTS as usize]);
+            for number in schedule.numbers(3) {
+                let slot = &mut bits[slot_at(schedule.due(number)) as usize];
+                assert_eq!(*slot & sampling.bit(number), 0, "{number} of {packets}");
+                *slot |= sampling.bit(number);
+            }
+            assert!(
+                (0..).zip(bits).all(|(slot, bits)| sampling.bits(3 * EPOCH_SLOTS + slot) == bits)
+            );
+        }
+    }
+}

@@ -410,7 +410,8 @@ impl Channel {
                 outbox.join(layer.group, sources.joined());
             }
         }
-        let has_moved = std::mem::replace(&mut self.sources, sources).all()[0] != self.sources.all()[0];
+        let has_moved =
+            std::mem::replace(&mut self.sources, sources).all()[0] != self.sources.all()[0];
         if has_moved {
             self.sampler.forget();
         }

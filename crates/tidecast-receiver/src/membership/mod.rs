@@ -25,9 +25,9 @@ use tidecast_wire::message::Request;
 use tidecast_wire::time::Time;
 
 pub(crate) use self::channel::{Channel, Heard, Listener};
-pub(crate) use self::sampler::Trouble;
 use self::keyring::Keyring;
 use self::read_delay::ReadDelay;
+pub(crate) use self::sampler::Trouble;
 use self::sources::Sources;
 use crate::outbox::Outbox;
 use crate::tuning::SPARSE_PACKETS;

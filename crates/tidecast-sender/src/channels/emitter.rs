@@ -127,7 +127,10 @@ impl Emitter {
                     sealer.seal(index, layer.next, row, packet);
                     sealed += 1;
                 }
-                Poll::Ready(None) => turn.missed.starved += packet_time,
+                Poll::Ready(None) => {
+                    turn.missed.starved += packet_time;
+                    layer.has_skipped = true;
+                }
                 Poll::Pending => {
                     layer.starved = true;
                     break;

@@ -314,6 +314,7 @@ impl Attachment {
         (self.has_spare_unicast, self.is_jammed, self.fair_rate_bps) = (true, false, u64::MAX);
         self.is_recovering = false;
         let (mut advice, mut full) = (LinkAdvice::default(), now..now);
+        let mut is_of_use = false;
         let (from_edge, held) = (part.link, part.member.held);
         if let Some(relayed) = needs.relayed {
             let (demand_bps, relying) = (self.relayed_demand_bps(), (!relayed.by_choice).into());
@@ -350,6 +351,7 @@ impl Attachment {
             let open = LayerSet::first(here[0]).without(gaps);
             (advice.gaps, advice.is_short) =
                 (advice.gaps | gaps, advice.is_short || outlook.is_short);
+            is_of_use |= outlook.can_be_read;
             advice.is_crowded |= outlook.is_crowded;
             advice.lower_effort |= outlook.lower_effort;
             let beat = outlook.beat.filter(|_| advice.is_witness);
@@ -376,6 +378,7 @@ impl Attachment {
             part.title.crowd &= u32::from(opening[0] > 0);
             part.link.demand_bps = (part.link.demand_bps as f64 * state.met()).ceil() as u64;
         }
+        advice.is_witness &= is_of_use;
         (self.advice, self.full) = (advice, full);
         opening
     }

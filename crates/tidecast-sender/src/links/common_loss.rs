@@ -32,7 +32,11 @@ pub(super) struct Jury {
 impl Jury {
     /// Of homes, two in three must agree. Lower links often fill up together, so of those it takes nine in ten.
     pub fn quorum(self) -> usize {
-        if self.are_homes { (2 * self.witnesses).div_ceil(3) } else { (9 * self.witnesses).div_ceil(10) }
+        if self.are_homes {
+            (2 * self.witnesses).div_ceil(3)
+        } else {
+            (9 * self.witnesses).div_ceil(10)
+        }
     }
 }
 
@@ -80,7 +84,8 @@ pub(super) fn read(testimonies: &[&Testimony], jury: Jury) -> Option<(Reading, T
             shares_loss(&it.sample, &commons[common.expect("it has a channel")])
         };
         let has_queue = |it: &Testimony| queue_ms > 0 && it.sample.queue_ms >= queue_ms / 2;
-        if testimonies.iter().filter(|it| has_queue(it) || shares_loss(it)).count() < jury.quorum() {
+        if testimonies.iter().filter(|it| has_queue(it) || shares_loss(it)).count() < jury.quorum()
+        {
             return None;
         }
         commons.sort_by_key(|it| it.witnesses);

@@ -7,13 +7,14 @@ use tidecast_wire::crowding::SETTLING;
 use tidecast_wire::time::Time;
 
 use super::common_loss::Reading;
-use super::knob;
 
 /// Behind a queue, a link overflows if it loses the first share. With none it takes the second, and
 /// the third if witnesses have no packets in common, since each may have a bad line.
 const OVERFLOW: [f64; 3] = [0.015, 0.05, 0.15];
 /// It does too while its queue grows by this many seconds in each.
 const GROWTH: f64 = 0.02;
+/// One slot is proof enough if it loses this share behind a queue.
+const HEAVY: f64 = 0.1;
 /// Readings further apart than this are of different troubles, if witnesses send every sample.
 const APART: Duration = Duration::from_millis(900);
 /// More slots than this are never among the samples that are kept.
@@ -94,8 +95,16 @@ impl Congestion {
         if !run.is_empty() || new.reading.queue_ms > 0 && self.readings.len() >= 2 {
             self.tell(now, new);
         }
-        let is_heavy = new.reading.queue_ms > 0 && new.reading.loss > knob("HEAVY", 0.1);
-        let run = run.get(..if is_heavy { 1 } else if has_queue { 2 } else { 3 })?;
+        let is_heavy = new.reading.queue_ms > 0 && new.reading.loss > HEAVY;
+        let run = run.get(
+            ..if is_heavy {
+                1
+            } else if has_queue {
+                2
+            } else {
+                3
+            },
+        )?;
         let mean = |of: &dyn Fn(&Reading) -> f64| {
             run.iter().map(|it| of(&it.reading)).sum::<f64>() / run.len() as f64
         };
@@ -136,7 +145,7 @@ fn overflows(reading: &Reading, own_loss: f64) -> bool {
     // What is lost at any load varies by chance.
     let loss = excess(reading.loss, own_loss) - own_loss / 2.0;
     match reading {
-        Reading { queue_ms: 1.., .. } => loss > knob("LOSS", OVERFLOW[0]) || reading.growth > knob("GROWTH", GROWTH),
+        Reading { queue_ms: 1.., .. } => loss > OVERFLOW[0] || reading.growth > GROWTH,
         Reading { is_of_same_packets: true, .. } => loss > OVERFLOW[1],
         _ => loss > OVERFLOW[2],
     }

@@ -46,3 +46,21 @@ impl Watched {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_edge_of_sixteen_keeps_to_its_budget_with_a_hundred_thousand_links_all_full() {
+        for links in [1, 100, 1000, 100_000 / 16] {
+            let (consoles, witnesses) = (50 * links, 10 * links);
+            let Pace { beat, hold } = Watched { consoles, witnesses }.pace();
+            let samples = f64::from(witnesses) / (SLOT * beat.into()).as_secs_f64();
+            let cuts = f64::from(consoles) / hold.as_secs_f64();
+            let packets = SAMPLE_PACKETS * samples + CUT_PACKETS * cuts;
+            assert!(packets <= BUDGET.0 + BUDGET.1, "{packets} a second for {links} links");
+            assert_eq!(beat == QUICKEST_BEAT, links <= 100);
+        }
+    }
+}

@@ -51,8 +51,9 @@ mod tests {
     /// Whether a jam holds for the healthy and for the deaf, when ten of eleven are deaf in so many branches.
     fn holds(branches: usize) -> [bool; 2] {
         let mut jam = Jam::default();
-        (0..10)
-            .for_each(|console| jam.deaf.count(Branch::named(&format!("home-{}", console % branches))));
+        (0..10).for_each(|console| {
+            jam.deaf.count(Branch::named(&format!("home-{}", console % branches)))
+        });
         let deaf_branches = jam.deaf.bits();
         let total = LinkUsage { consoles: 11, deaf: 10, deaf_branches, ..LinkUsage::default() };
         jam.review(Time::default(), &total);

@@ -16,9 +16,9 @@ use tidecast_wire::time::Time;
 use super::branch::{Branch, Branches};
 use super::claims::{Claims, Member};
 use super::congestion::Congestion;
-use super::handover::{Change, waiting};
 use super::division::{Division, Opening, Supply, divide};
 use super::feedback::Pace;
+use super::handover::{Change, waiting};
 use super::jam::Jam;
 use super::link_title::LinkTitle;
 use super::outcomes::Outcomes;
@@ -256,7 +256,8 @@ impl LinkState {
             || self.room.is_crowded(now)
             || self.own.demand_bps > self.queue.rate_bps()
             || self.multicast_bps.saturating_add(self.total.demand_bps) > self.supply.rate_bps / 2;
-        if now - then < if is_busy { BUSY_REVIEW } else { IDLE_REVIEW } && !is_urgent || now == then {
+        if now - then < if is_busy { BUSY_REVIEW } else { IDLE_REVIEW } && !is_urgent || now == then
+        {
             return None;
         }
         self.reviewed = (now, self.own.consoles);
@@ -277,7 +278,12 @@ impl LinkState {
             (was_told || title.is_told).then(|| (*number, title.own()))
         });
         let titles = titles.collect();
-        Some(Word { usage: self.own, room: self.room.told(now), titles, samples: self.tell_samples() })
+        Some(Word {
+            usage: self.own,
+            room: self.room.told(now),
+            titles,
+            samples: self.tell_samples(),
+        })
     }
 
     /// How the link fares, unless this edge has never had a console below it.
@@ -337,7 +343,8 @@ impl LinkState {
 
     fn divide(&mut self, now: Time) {
         let signs = self.signs();
-        (self.own.deaf_branches, self.own.witness_branches) = (self.jam.deaf.bits(), self.witnesses.bits());
+        (self.own.deaf_branches, self.own.witness_branches) =
+            (self.jam.deaf.bits(), self.witnesses.bits());
         self.total = self.own;
         self.others.values().for_each(|(_, usage)| self.total.add(usage));
         self.look_for_jam(now);
@@ -347,7 +354,6 @@ impl LinkState {
         self.room_bps = self.room.is_cut(now).then_some(rate_bps);
         let division = divide(Supply { rate_bps, ..self.supply }, &self.total, &titles);
         (self.multicast_bps, self.unicast_bps) = (division.multicast_bps, division.unicast_bps);
-        tracing::debug!(?now, rate_bps, open = ?Vec::from_iter(titles.iter().enumerate().map(|(p, t)| (t.usage.crowd, t.cost.rate(division.open(p) & t.wanted()) as u64 / 1000, division.open(p), t.claims.held.first().map_or(0, |h| t.cost.rate(*h) as u64 / 1000)))), "XDIV");
         self.follow_division(now, &division);
         self.has_news |= signs != self.signs();
         self.open_chosen(now, &titles, &division, rate_bps);
@@ -367,9 +373,10 @@ impl LinkState {
             let chosen = division.open(place);
             Change { title, chosen, flowing: it.flowing(now, 0) | (title.claims.open_now & chosen) }
         });
-        let waiting = waiting(&Vec::from_iter(changes), rate_bps as f64 * super::knob("OVER", 1.0));
+        let waiting = waiting(&Vec::from_iter(changes), rate_bps as f64);
         for (place, (title, waiting)) in self.titles.values_mut().zip(waiting).enumerate() {
-            let (mut opening, open) = (division.openings[place], division.open(place).without(waiting));
+            let (mut opening, open) =
+                (division.openings[place], division.open(place).without(waiting));
             opening[0] = open.height();
             let opening = (opening, LayerSet::first(open.height()).without(open));
             let opening = title.has_consoles().then_some(opening);

@@ -104,13 +104,14 @@ impl LinkTitle {
     pub fn flowing(&self, now: Time, channel: usize) -> LayerSet {
         let Some((latest, earlier)) = self.recent.split_last() else { return LayerSet::NONE };
         let held = |it: &Spell| it.held.get(channel).copied().unwrap_or_default();
-        let lately = earlier.iter().filter(|it| now - it.ended < LINGERING.mul_f64(super::knob("LING", 1.0))).map(held);
+        let lately = earlier.iter().filter(|it| now - it.ended < LINGERING).map(held);
         lately.fold(held(latest), |union, set| union | set)
     }
 
     /// The layers of its first channel that this edge has open.
     pub fn open(&self) -> LayerSet {
-        self.opening.map_or(LayerSet::NONE, |(opening, gaps)| LayerSet::first(opening[0]).without(gaps))
+        self.opening
+            .map_or(LayerSet::NONE, |(opening, gaps)| LayerSet::first(opening[0]).without(gaps))
     }
 
     /// The rate of the layers that may have been on the link at any time since then.

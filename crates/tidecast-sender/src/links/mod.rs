@@ -4,7 +4,7 @@
 //! those counts, and each works out the same `division` of a link from their sum: how many layers
 //! of each title are open, and what is left for unicast. Unicast then waits in a `queue` on each
 //! link, and at the edge's own `port`. The map says what a link carries, unless its `witnesses`
-//! show that it has less `room`.
+//! have a `common_loss` that shows `congestion`, and so less `room`.
 
 mod attachment;
 mod branch;
@@ -59,11 +59,3 @@ pub(crate) use table::LinkTable;
 pub use table::LiveLinks;
 pub use title_cost::{Demand, TitleCost};
 pub use usage::{LinkUsage, TitleUsage};
-
-pub(crate) fn knob(name: &str, usual: f64) -> f64 {
-    static ALL: std::sync::LazyLock<Vec<(String, f64)>> = std::sync::LazyLock::new(|| {
-        let all = std::env::var("K").unwrap_or_default();
-        all.split(',').filter_map(|it| it.split_once('=')).map(|(a, b)| (a.into(), b.parse().unwrap())).collect()
-    });
-    ALL.iter().find(|it| it.0 == name).map_or(usual, |it| it.1)
-}

@@ -11,6 +11,8 @@ pub(super) struct Outlook {
     pub part: LinkPart,
     /// Its consoles on channels, rounded down to a power of two.
     pub members: u32,
+    /// Whether those are enough to show what it drops.
+    pub can_be_read: bool,
     /// While it is watched, the slots between its witnesses' samples.
     pub beat: Option<u8>,
 }

@@ -20,8 +20,8 @@ use super::feedback::{Pace, Watched};
 use super::link_state::Word;
 use super::room::Estimate;
 use super::table::{ADDED_IPV6, LinkTable};
-use super::usage::{LinkUsage, TitleUsage};
 use super::title_cost::TitleCost;
+use super::usage::{LinkUsage, TitleUsage};
 use super::witnesses::Testimony;
 use crate::base::moment::Moment;
 
@@ -142,11 +142,7 @@ impl LinkReview {
             if has_demand || state.is_shared() || table.homes.first(link, edges) != Some(*me) {
                 told += 1;
                 let about = || LinkItem { map, link, ..LinkItem::default() };
-                items.push(LinkItem {
-                    usage: Some(usage),
-                    room,
-                    ..about()
-                });
+                items.push(LinkItem { usage: Some(usage), room, ..about() });
                 let item = |(number, (usage, claims))| LinkItem {
                     title: Some((number, usage)),
                     claims: Some(claims),
@@ -193,7 +189,9 @@ fn read_samples(table: &LinkTable, link: LinkIndex, now: Time) -> bool {
     let above = table.map.path(link).skip(1).filter_map(|it| table.state(it).part(now));
     let lost_above = above.map(|it| it.loss).fold(0.0, f64::max);
     let common = table.state(link).read_samples(now, lost_above);
-    if let Some((parent, branch)) = table.map.link(link).parent.zip(table.witness_branches[link as usize]) {
+    if let Some((parent, branch)) =
+        table.map.link(link).parent.zip(table.witness_branches[link as usize])
+    {
         for testimony in common {
             table.state(parent).hear_sample(now, Testimony { branch, ..testimony }, true);
         }

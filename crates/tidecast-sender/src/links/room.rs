@@ -6,28 +6,32 @@
 use std::time::Duration;
 
 use minicbor::{Decode, Encode};
-use tidecast_wire::crowding::SETTLING;
+use tidecast_wire::crowding::{SETTLING, is_default};
 use tidecast_wire::time::Time;
-
-use super::knob;
 
 /// A link that has been full is *crowded* for this long.
 const CROWDED: Duration = Duration::from_secs(60);
 /// An estimate holds for this long before it grows, and up to the second if growth keeps failing.
 const HOLD: (Duration, Duration) = (Duration::from_secs(4), Duration::from_secs(16));
+/// Each failure makes it this much longer.
+const BACKOFF: f64 = 1.4;
 /// It grows in steps this far apart, which is about how long an overflow takes to show.
 const STEP: Duration = Duration::from_millis(1200);
+/// A link that carries under this share of what it did has *collapsed*. That is likely to end all at once,
+/// so its room doubles in steps that are this far apart.
+const COLLAPSED: f64 = 0.2;
+const QUICK_STEP: Duration = Duration::from_millis(600);
 /// Neighbours' bursts starve a lower-effort class at any load, and its overflow harms nobody. So it
 /// is left full while it loses under the first share, and keeps the second of the map's rate to fill the lulls.
 const LOWER_EFFORT: (f64, f64) = (0.1, 0.15);
-/// No cut leaves less than this share of the map's rate. A link that has less is jammed.
-const LEAST: f64 = 0.001;
 /// Neighbours who take up whatever is left to them cause no more loss than this.
 const MILD: f64 = 0.12;
 /// To them it gives way by this share in all.
 const YIELD: f64 = 0.5;
+/// The least of several readings is a little low, by about this factor.
+const LOW_READING: f64 = 1.03;
 /// A reading within this share of the estimate changes nothing.
-const NOISE: f64 = 0.03;
+const NOISE: f64 = 0.06;
 /// One within this share finds the link as it was.
 const STEADY: f64 = 0.12;
 
@@ -56,6 +60,9 @@ pub(super) struct Estimate {
     /// How long it holds before it grows.
     #[cbor(n(6), default)]
     hold_ms: u32,
+    /// If the link has collapsed, what it carried before.
+    #[cbor(n(7), default, skip_if = "is_default")]
+    collapsed_from_bps: u64,
 }
 
 /// That a link has overflowed.
@@ -63,8 +70,11 @@ pub(super) struct Estimate {
 pub(super) struct Overflow {
     /// When that was first heard of.
     pub heard: Time,
+    pub load_bps: f64,
     pub carried_bps: f64,
     pub loss: f64,
+    /// No cut goes lower. A link that can't carry so much is left to its consoles' circuit breakers.
+    pub least_bps: f64,
 }
 
 impl Room {
@@ -75,10 +85,13 @@ impl Room {
     pub fn bps(&self, now: Time) -> u64 {
         self.latest.map_or(self.map_bps, |(estimate, at)| {
             let hold = Duration::from_millis(estimate.hold_ms.into());
-            let steps = (now - (at + hold)).div_duration_f64(STEP.mul_f64(knob("STEP", 1.0))).ceil();
-            // The first step adds a twelfth, and the sixth doubles it.
-            let doublings = steps * (steps + knob("G1", 9.0)) / knob("G2", 90.0);
-            self.map_bps.min((estimate.rate_bps.max(1) as f64 * doublings.exp2()) as u64)
+            let (grown, rate_bps) = (now - (at + hold), estimate.rate_bps.max(1) as f64);
+            let steps = grown.div_duration_f64(STEP).ceil();
+            // The steps add 8%, 20%, 40%, 76% and 140%.
+            let usual_bps = rate_bps * (0.11 * steps + 0.0058 * steps.powi(3)).exp2();
+            let quick_bps = rate_bps * grown.div_duration_f64(QUICK_STEP).ceil().exp2();
+            self.map_bps
+                .min(usual_bps.max(quick_bps.min(estimate.collapsed_from_bps as f64)) as u64)
         })
     }
 
@@ -108,17 +121,24 @@ impl Room {
             Overflow { loss: ..MILD, .. } if has_lasted => last.floor_bps as f64,
             _ => YIELD * overflow.carried_bps,
         };
-        let rate_bps = overflow.carried_bps.max(floor_bps).max(LEAST * map_bps).min(room_bps);
+        let rate_bps = (LOW_READING * overflow.carried_bps)
+            .max(floor_bps)
+            .max(overflow.least_bps)
+            .min(room_bps);
         if is_settling && rate_bps > (1.0 - NOISE) * room_bps {
             return;
         }
         if !is_settling {
             self.before = (room_bps as u64, now);
         }
-        let (held, first) = (Duration::from_millis(last.hold_ms.into()), HOLD.0.mul_f64(knob("HOLD", 1.0)));
+        let former_bps = if self.is_cut(now) { last.collapsed_from_bps as f64 } else { 0.0 };
+        let former_bps = former_bps.max(overflow.load_bps.min(room_bps));
+        let has_collapsed = rate_bps < COLLAPSED * former_bps && !self.lower_effort;
+        let (held, first) = (Duration::from_millis(last.hold_ms.into()), HOLD.0);
         let hold = match (rate_bps / last.rate_bps as f64 - 1.0).abs() < STEADY {
+            _ if has_collapsed => first,
             true if is_settling => held,
-            true => held.mul_f64(knob("BACK", 1.4)).clamp(first, HOLD.1),
+            true => held.mul_f64(BACKOFF).clamp(first, HOLD.1),
             false => first,
         };
         let estimate = Estimate {
@@ -126,6 +146,7 @@ impl Room {
             rate_bps: rate_bps as u64,
             floor_bps: floor_bps as u64,
             hold_ms: hold.max(least_hold).as_millis() as u32,
+            collapsed_from_bps: if has_collapsed { former_bps as u64 } else { 0 },
         };
         self.latest = Some((estimate, now));
     }
@@ -149,5 +170,38 @@ impl Room {
         if self.told(now).is_none_or(|(own, _)| estimate > own) {
             self.latest = Some((estimate, now - age));
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A lower-effort link's room after so many overflows, where `share` of each load gets through.
+    fn room_after(overflows: u32, share: impl Fn(f64) -> f64) -> f64 {
+        let (mut room, mut now) = (Room::new(1_000_000_000, true), Time::default() + CROWDED);
+        for _ in 0..overflows {
+            now += SETTLING;
+            let load_bps = room.bps(now) as f64;
+            let (carried_bps, loss) = (share(load_bps) * load_bps, 1.0 - share(load_bps));
+            room.note(
+                now,
+                Overflow { heard: now, load_bps, carried_bps, loss, least_bps: 0.0 },
+                Duration::ZERO,
+            );
+        }
+        room.bps(now) as f64
+    }
+
+    #[test]
+    fn bursts_that_take_half_of_any_load_do_not_cut_a_lower_effort_class_to_nothing() {
+        let bps = room_after(10, |_| 0.5);
+        assert!(bps > 140e6, "{bps}");
+    }
+
+    #[test]
+    fn a_lower_effort_class_that_stays_narrow_is_cut_to_its_room() {
+        let bps = room_after(3, |load_bps| 200e6 / load_bps);
+        assert!((200e6..220e6).contains(&bps), "{bps}");
     }
 }

@@ -84,8 +84,8 @@ fn choices(title: &Demand, weight: f64, may_leave_gaps: bool, room: f64) -> Vec<
         let used: f64 = lines.iter().map(|(line, share)| share * rung.log_rate_on(*line)).sum();
         // Layers that are wanted only for probes are worth a little too.
         let spare = rung.log_rate_on(u8::MAX) * if lines.is_empty() { 1.0 } else { 1e-3 };
-        let change = super::knob("C0", CHANGE_COST.0) * cost.rate(claims.open.without(rung.layers)) / open_bps
-            + super::knob("C1", CHANGE_COST.1) * (1.0 - cost_bps / paid_bps).max(0.0);
+        let change = CHANGE_COST.0 * cost.rate(claims.open.without(rung.layers)) / open_bps
+            + CHANGE_COST.1 * (1.0 - cost_bps / paid_bps).max(0.0);
         Choice { layers: rung.layers, cost_bps, worth: weight * (used + spare - change) }
     };
     let is_possible = |rung: &&Rung| {

@@ -168,7 +168,8 @@ impl LinkTable {
 
     /// How many consoles are fetching from this edge. All are below the backbone.
     pub fn fetching(&self) -> u32 {
-        self.state(0).fetching()
+        let root = self.map.path(0).last().expect("a path has its own link");
+        self.state(root).fetching()
     }
 
     pub fn charge_handshake(&self, now: Time, address: IpAddr) {

@@ -84,7 +84,8 @@ fn send_sample(fleet: &mut Fleet, console: SessionId, slot: u64, trouble: Troubl
 fn play(fleet: &mut Fleet, slots: u32, says: impl Fn(SessionId) -> Option<Trouble>) {
     for _ in 0..slots {
         for console in ALL {
-            let path = PathReport { held: open(fleet, console), is_sampling: true, ..Default::default() };
+            let path =
+                PathReport { held: open(fleet, console), is_sampling: true, ..Default::default() };
             let report = Measurements { missing_blocks: 1, layers: 3, path, ..Default::default() };
             fleet.shards[console % 3].say(console, Request::Report(report));
             if let Some(trouble) = says(console) {
@@ -116,7 +117,10 @@ fn a_full_link_closes_layers_and_says_so_only_to_its_own_consoles() {
     assert_eq!(cut_links(&fleet), ["node-0"]);
     for status in (0..HOMES).map(|console| told(&fleet, console)) {
         assert!(status.open(0) == LayerSet::first(2) && status.advice.full_ms > 0, "{status:?}");
-        assert!((450..550).contains(&status.advice.lost) && status.advice.queue_ms == 35, "{status:?}");
+        assert!(
+            (450..550).contains(&status.advice.lost) && status.advice.queue_ms == 35,
+            "{status:?}"
+        );
     }
     let statuses = fleet.shards.iter().flat_map(|shard| &shard.transcript.statuses);
     for (_, status) in statuses.filter(|(console, _)| **console >= HOMES) {
@@ -172,7 +176,11 @@ fn homes_that_all_lose_much_but_not_the_same_packets_cut_nothing() {
 fn two_homes_of_eight_do_not_stop_a_cut_by_lying_or_by_losing_their_samples() {
     for says in [CALM, Some(Trouble { lost: 0.0, first_bit: 0, queue_ms: 0 })] {
         let mut fleet = fleet();
-        play(&mut fleet, 5, |console| if console < 2 { says } else { (console < HOMES).then_some(HALF) });
+        play(
+            &mut fleet,
+            5,
+            |console| if console < 2 { says } else { (console < HOMES).then_some(HALF) },
+        );
         assert_eq!(open(&fleet, 4), LayerSet::first(2));
     }
 }

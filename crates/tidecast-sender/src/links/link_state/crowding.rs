@@ -6,6 +6,7 @@ use tidecast_wire::crowding::SLOT;
 use tidecast_wire::time::Time;
 
 use super::LinkState;
+use crate::base::tuning::{CHANNEL_FILL, CONTROL_BPS, MINORITY_SHARE};
 use crate::links::claims::rate;
 use crate::links::common_loss::{FEWEST_WITNESSES, Jury, read};
 use crate::links::congestion::{LinkPart, SlotReading, Verdict};
@@ -17,6 +18,9 @@ use crate::links::room::Overflow;
 use crate::links::title_cost::Demand;
 use crate::links::witnesses::Testimony;
 
+/// A load under this share of a link's room hardly fills it, so it then takes this many witnesses. Fewer may
+/// all have like lines, and can relieve a link by themselves.
+const LIGHT: (f64, usize) = (0.01, 6);
 /// A higher link explains a lower one's loss if it has this share of it.
 const EXPLAINED: f64 = 0.67;
 /// Its reading comes up to this much later.
@@ -48,7 +52,9 @@ impl LinkState {
     pub fn watched(&self) -> Watched {
         let witnesses = self.witnesses.bits().count_ones();
         let watched = Watched { consoles: self.own.consoles, witnesses };
-        Some(watched).filter(|_| self.supply.is_access && self.outlook.beat.is_some()).unwrap_or_default()
+        Some(watched)
+            .filter(|_| self.supply.is_access && self.outlook.beat.is_some())
+            .unwrap_or_default()
     }
 
     /// Reads the new samples, where the links above lose the share `lost_above`. Returns what its
@@ -58,11 +64,13 @@ impl LinkState {
         let others = self.others.values().map(|(_, usage)| usage.witness_branches);
         let branches = others.fold(self.witnesses.bits(), |all, bits| all | bits);
         let jury = self.jury(branches);
+        let is_light = self.load_bps(now) < LIGHT.0 * self.room.bps(now) as f64;
+        let fewest = if is_light && !self.room.lower_effort { LIGHT.1 } else { FEWEST_WITNESSES };
         let mut shown = Vec::new();
         for mut slot in self.samples.slots().filter(|it| !self.congestion.has_read(it.number)) {
             slot.testimonies.retain(|it| it.branch.is_in(branches));
             let Some((reading, testimony)) = read(&slot.testimonies, jury) else { continue };
-            let is_enough = slot.testimonies.len() >= FEWEST_WITNESSES;
+            let is_enough = slot.testimonies.len() >= fewest;
             let reading = SlotReading { slot: slot.number, heard: slot.heard, reading };
             shown.push((is_enough.then_some(reading), testimony));
         }
@@ -84,12 +92,14 @@ impl LinkState {
 
     pub(super) fn follow_division(&mut self, now: Time, division: &Division) {
         let is_crowded = self.room.is_crowded(now);
+        let members = self.total.consoles.saturating_sub(self.total.unreached);
         let outlook = Outlook {
             is_short: division.is_short,
             is_crowded,
             lower_effort: self.room.lower_effort,
             part: self.congestion.part,
-            members: 1 << self.total.consoles.saturating_sub(self.total.unreached).max(1).ilog2(),
+            members: 1 << members.max(1).ilog2(),
+            can_be_read: members as usize >= FEWEST_WITNESSES,
             beat: (is_crowded || self.congestion.is_watched(now)).then_some(self.pace.beat),
         };
         self.has_news |= std::mem::replace(&mut self.outlook, outlook) != outlook;
@@ -107,12 +117,21 @@ impl LinkState {
                 self.room.take_back(now, now - LATER_ABOVE);
             }
             Some(Verdict::Overflow { heard, loss, carried }) => {
-                let carried_bps = carried * self.load_bps(heard - SLOT);
-                self.room.note(now, Overflow { heard, carried_bps, loss }, self.pace.hold);
+                let (load_bps, least_bps) = (self.load_bps(heard - SLOT), self.least_bps());
+                let overflow =
+                    Overflow { heard, load_bps, carried_bps: carried * load_bps, loss, least_bps };
+                self.room.note(now, overflow, self.pace.hold);
             }
             Some(Verdict::LosesAtAnyLoad { since }) => self.room.take_back(now, since),
             None => {}
         }
+    }
+
+    /// What it takes to keep every title's lowest layer open, with room to spare for the rest.
+    fn least_bps(&self) -> f64 {
+        let lowest_bps: f64 = self.titles.values().map(|it| it.cost.layer_bps(0)).sum();
+        (lowest_bps + f64::from(self.total.consoles) * CONTROL_BPS)
+            / (CHANNEL_FILL - MINORITY_SHARE)
     }
 
     /// The most that has been offered to the link since then. A reading errs high, as the next can lower it.
