@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidecast_wire::crowding::{CALM_BEAT, SLOT, Sample};
+use tidecast_wire::crowding::{CALM_BEAT, PathReport, SLOT, Sample};
 use tidecast_wire::message::Measurements;
 use tidecast_wire::pacer::Pacer;
 use tidecast_wire::time::Time;
@@ -28,15 +28,19 @@ pub(crate) struct LinkNews {
 }
 
 impl LinkNews {
-    /// Whether a short link, which is divided by its consoles' lines, should hear of this one's.
+    /// Whether it has begun to act as a witness, or a short link, which is divided by its consoles' lines, should hear of its own.
     pub fn has_line_news(&mut self, now: Time, transfer: &Transfer, told: Measurements) -> bool {
-        if transfer.breaker.is_open() || !transfer.status.advice.is_short {
+        let advice = transfer.status.advice;
+        if transfer.breaker.is_open() || !(advice.is_short || advice.is_witness) {
             return false;
         }
-        let has_found_line = transfer.path_report().has_found_line;
+        let PathReport { has_found_line, is_sampling, .. } = transfer.path_report();
         let has_outgrown =
             OUTGROWN * transfer.joined_bps() > told.line_bps.max(told.channel_bps) as f64;
-        let is_news = has_found_line != told.path.has_found_line || has_found_line && has_outgrown;
+        let has_new_line =
+            has_found_line != told.path.has_found_line || has_found_line && has_outgrown;
+        let is_new_witness = is_sampling && !told.path.is_sampling && advice.is_crowded;
+        let is_news = advice.is_short && has_new_line || is_new_witness;
         is_news && self.line.try_spend(now, LINE_RATION.0, LINE_RATION.1)
     }
 

@@ -324,6 +324,9 @@ impl LinkState {
     fn look_for_jam(&mut self, now: Time) {
         let was_jammed = self.is_jammed();
         self.jam.review(now, &self.total);
+        if self.is_jammed() {
+            self.room.note_jam(now);
+        }
         match (was_jammed, self.is_jammed()) {
             (false, true) => self.charge_handshake(now),
             (true, false) => self.handshakes = Pacer::default(),

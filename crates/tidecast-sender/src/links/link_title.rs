@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidecast_wire::catalogue::{MAX_CHANNELS, MAX_LAYERS};
+use tidecast_wire::crowding::Sample;
 use tidecast_wire::ids::EdgeId;
 use tidecast_wire::layer_set::LayerSet;
 use tidecast_wire::time::Time;
@@ -98,6 +99,22 @@ impl LinkTitle {
         if self.recent.last().is_none_or(|last| last.held != all.held) {
             self.recent.push(Spell { held: all.held.clone(), ended: now });
         }
+    }
+
+    /// Returns what a sample says of the layers that may be on the link. They count as held from now
+    /// on, as word of that from the witness's edge may come after its sample.
+    pub fn note_sample(&mut self, now: Time, sample: Sample) -> Sample {
+        let channel = usize::from(sample.channel);
+        let open = match channel {
+            0 => self.others.values().fold(self.open(), |all, it| all | it.1.1.open_now),
+            _ => LayerSet::first(self.cost.layers()),
+        };
+        let layers = sample.layers & (open | self.flowing(now, channel));
+        let missed = sample.by_layer().filter(|it| layers.contains(it.0)).map(|it| it.1).collect();
+        if let Some(latest) = self.recent.last_mut().and_then(|it| it.held.get_mut(channel)) {
+            *latest = *latest | layers;
+        }
+        Sample { layers, missed, ..sample }
     }
 
     /// The layers of a channel that may be on the link, as leaves can be slow.

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use minicbor::{Decode, Encode};
-use tidecast_wire::crowding::{SETTLING, is_default};
+use tidecast_wire::crowding::SETTLING;
 use tidecast_wire::time::Time;
 
 /// A link that has been full is *crowded* for this long.
@@ -17,10 +17,6 @@ const HOLD: (Duration, Duration) = (Duration::from_secs(4), Duration::from_secs(
 const BACKOFF: f64 = 1.4;
 /// It grows in steps this far apart, which is about how long an overflow takes to show.
 const STEP: Duration = Duration::from_millis(1200);
-/// A link that carries under this share of what it did has *collapsed*. That is likely to end all at once,
-/// so its room doubles in steps that are this far apart.
-const COLLAPSED: f64 = 0.2;
-const QUICK_STEP: Duration = Duration::from_millis(600);
 /// Neighbours' bursts starve a lower-effort class at any load, and its overflow harms nobody. So it
 /// is left full while it loses under the first share, and keeps the second of the map's rate to fill the lulls.
 const LOWER_EFFORT: (f64, f64) = (0.1, 0.15);
@@ -60,9 +56,6 @@ pub(super) struct Estimate {
     /// How long it holds before it grows.
     #[cbor(n(6), default)]
     hold_ms: u32,
-    /// If the link has collapsed, what it carried before.
-    #[cbor(n(7), default, skip_if = "is_default")]
-    collapsed_from_bps: u64,
 }
 
 /// That a link has overflowed.
@@ -70,7 +63,6 @@ pub(super) struct Estimate {
 pub(super) struct Overflow {
     /// When that was first heard of.
     pub heard: Time,
-    pub load_bps: f64,
     pub carried_bps: f64,
     pub loss: f64,
     /// No cut goes lower. A link that can't carry so much is left to its consoles' circuit breakers.
@@ -88,10 +80,8 @@ impl Room {
             let (grown, rate_bps) = (now - (at + hold), estimate.rate_bps.max(1) as f64);
             let steps = grown.div_duration_f64(STEP).ceil();
             // The steps add 8%, 20%, 40%, 76% and 140%.
-            let usual_bps = rate_bps * (0.11 * steps + 0.0058 * steps.powi(3)).exp2();
-            let quick_bps = rate_bps * grown.div_duration_f64(QUICK_STEP).ceil().exp2();
-            self.map_bps
-                .min(usual_bps.max(quick_bps.min(estimate.collapsed_from_bps as f64)) as u64)
+            let doublings = 0.11 * steps + 0.0058 * steps.powi(3);
+            self.map_bps.min((rate_bps * doublings.exp2()) as u64)
         })
     }
 
@@ -131,12 +121,8 @@ impl Room {
         if !is_settling {
             self.before = (room_bps as u64, now);
         }
-        let former_bps = if self.is_cut(now) { last.collapsed_from_bps as f64 } else { 0.0 };
-        let former_bps = former_bps.max(overflow.load_bps.min(room_bps));
-        let has_collapsed = rate_bps < COLLAPSED * former_bps && !self.lower_effort;
         let (held, first) = (Duration::from_millis(last.hold_ms.into()), HOLD.0);
         let hold = match (rate_bps / last.rate_bps as f64 - 1.0).abs() < STEADY {
-            _ if has_collapsed => first,
             true if is_settling => held,
             true => held.mul_f64(BACKOFF).clamp(first, HOLD.1),
             false => first,
@@ -146,9 +132,16 @@ impl Room {
             rate_bps: rate_bps as u64,
             floor_bps: floor_bps as u64,
             hold_ms: hold.max(least_hold).as_millis() as u32,
-            collapsed_from_bps: if has_collapsed { former_bps as u64 } else { 0 },
         };
         self.latest = Some((estimate, now));
+    }
+
+    /// The link is jammed, so it has no more room than was last read, and nothing would show that it had.
+    pub fn note_jam(&mut self, now: Time) {
+        let is_cut = self.is_cut(now);
+        if let Some((estimate, at)) = self.latest.as_mut().filter(|_| is_cut) {
+            *at = (*at).max(now + STEP - Duration::from_millis(estimate.hold_ms.into()));
+        }
     }
 
     /// Takes back the cuts that began after `since`, as the loss was not this link's overflow.
@@ -186,7 +179,7 @@ mod tests {
             let (carried_bps, loss) = (share(load_bps) * load_bps, 1.0 - share(load_bps));
             room.note(
                 now,
-                Overflow { heard: now, load_bps, carried_bps, loss, least_bps: 0.0 },
+                Overflow { heard: now, carried_bps, loss, least_bps: 0.0 },
                 Duration::ZERO,
             );
         }

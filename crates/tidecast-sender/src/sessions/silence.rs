@@ -104,8 +104,8 @@ impl Contact {
     /// Whether it is a sign that one of its links is jammed. One that holds off answers so seldom
     /// that a lossy line would make it seem deaf, and the jam would never end.
     pub fn shows_jam(&self, now: Time) -> bool {
-        now < self.tripped_until
-            || ((self.is_deaf || now < self.flooded_until) && now >= self.jammed_until)
+        let has_tripped = now < self.tripped_until;
+        (has_tripped || self.is_deaf || now < self.flooded_until) && now >= self.jammed_until
     }
 
     /// Stops its data, and returns what to tell it.

@@ -145,14 +145,18 @@ fn a_cut_ends_on_every_edge_unless_the_link_overflows_again() {
     play(&mut healed, 150, |_| CALM);
     assert!(open(&healed, 0) == LayerSet::first(3) && cut_links(&healed).is_empty());
 
-    let (mut still_full, mut overfull_slots) = (cut(), 0);
-    for _ in 0..300 {
-        let is_overfull = (0..HOMES).all(|it| open(&still_full, it) == LayerSet::first(3));
-        overfull_slots += u32::from(is_overfull);
-        play(&mut still_full, 1, |console| (is_overfull && console < HOMES).then_some(HALF));
-        assert!(open(&still_full, 0).len() >= 2);
+    // The link carries half of the layers' rate.
+    let (mut still_full, mut offered, mut carried) = (cut(), 0.0, 0.0);
+    for _ in 0..600 {
+        let packets = |layer: u8| f64::from(LAYERS[usize::from(layer)]);
+        let layers = (0..HOMES).fold(LayerSet::NONE, |all, it| all | open(&still_full, it));
+        let load = layers.iter().map(packets).sum::<f64>() / (0..3).map(packets).sum::<f64>();
+        (offered, carried) = (offered + load, carried + load.min(0.5));
+        let trouble = Trouble { lost: 1.0 - 0.5 / load, ..HALF };
+        play(&mut still_full, 1, |console| (load > 0.5 && console < HOMES).then_some(trouble));
     }
-    assert!(cut_links(&still_full) == ["node-0"] && overfull_slots < 20, "{overfull_slots}");
+    assert_eq!(cut_links(&still_full), ["node-0"]);
+    assert!(carried > 0.95 * offered && carried > 600.0 / 3.0, "{carried} of {offered}");
 }
 
 #[test]

@@ -29,8 +29,11 @@ const LATER_ABOVE: Duration = Duration::from_secs(1);
 impl LinkState {
     /// Takes in a sample from one of this edge's own witnesses, or from another edge's.
     pub fn hear_sample(&mut self, now: Time, testimony: Testimony, is_own: bool) {
-        if self.own.consoles > 0 {
-            self.samples.add(now, testimony, is_own);
+        if self.own.consoles > 0
+            && let Some(title) = self.titles.get_mut(&testimony.title.key)
+        {
+            let sample = title.note_sample(now, testimony.sample);
+            self.samples.add(now, Testimony { sample, ..testimony }, is_own);
         }
     }
 
@@ -110,7 +113,8 @@ impl LinkState {
     }
 
     fn follow_reading(&mut self, now: Time, reading: SlotReading, lost_above: f64) {
-        let verdict = self.congestion.note(now, reading, SLOT * self.pace.beat.into());
+        let beat = SLOT * self.pace.beat.into();
+        let verdict = self.congestion.note(now, reading, beat);
         tracing::debug!(?now, slot = reading.slot, reading = ?reading.reading, room = self.room.bps(now), load = self.load_bps(reading.heard - SLOT), "read a link");
         match verdict {
             Some(Verdict::Overflow { loss, .. }) if lost_above > EXPLAINED * loss => {
@@ -118,8 +122,7 @@ impl LinkState {
             }
             Some(Verdict::Overflow { heard, loss, carried }) => {
                 let (load_bps, least_bps) = (self.load_bps(heard - SLOT), self.least_bps());
-                let overflow =
-                    Overflow { heard, load_bps, carried_bps: carried * load_bps, loss, least_bps };
+                let overflow = Overflow { heard, carried_bps: carried * load_bps, loss, least_bps };
                 self.room.note(now, overflow, self.pace.hold);
             }
             Some(Verdict::LosesAtAnyLoad { since }) => self.room.take_back(now, since),
