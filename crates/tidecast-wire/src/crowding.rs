@@ -169,7 +169,7 @@ mod tests {
     fn a_slots_bits_are_those_of_its_packets_and_no_two_share_one() {
         let layout = Layout::new(ObjectId([1; 32]), 1 << 26, 14).unwrap();
         for packets in [7, 50, 130, 3149, 3150, 3201, 6400, 213_337] {
-            let plan = Plan { layers: vec![packets], channels: vec![0..1], ..Plan::default() };
+            let plan = Plan { layers: vec![packets], channels: vec![0..1; 1], ..Plan::default() };
             let schedule = Schedule::new(&layout, &plan, 0, 0);
             let (sampling, mut bits) = (Sampling::new(schedule), [0; EPOCH_SLOTS as usize]);
             for number in schedule.numbers(3) {

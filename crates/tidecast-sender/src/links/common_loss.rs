@@ -30,6 +30,15 @@ pub(super) struct Jury {
 }
 
 impl Jury {
+    /// A layer counts only if so many hold it. Where there are enough witnesses, that is more than two liars.
+    fn fewest_holders(self) -> usize {
+        match self.witnesses {
+            ..=1 => 1,
+            2..6 => 2,
+            6.. => FEWEST_WITNESSES,
+        }
+    }
+
     /// Of homes, two in three must agree. Lower links often fill up together, so of those it takes nine in ten.
     pub fn quorum(self) -> usize {
         if self.are_homes {
@@ -116,7 +125,7 @@ fn common<'a>(testimonies: &[&'a Testimony], jury: Jury) -> Common<'a> {
     let Testimony { title, sample: Sample { slot, channel, .. }, .. } = testimonies[0];
     let mut sample = Sample { slot: *slot, channel: *channel, ..Sample::default() };
     for (layer, missed) in (0..title.layers()).zip(&holders) {
-        if missed.len() >= jury.witnesses.clamp(1, 2) {
+        if missed.len() >= jury.fewest_holders() {
             // Two of three lossy lines miss the same packet too often.
             let most = (2 * missed.len()).div_ceil(3).max(missed.len().min(3));
             sample.layers = sample.layers.with(layer);
@@ -164,4 +173,72 @@ fn shared_queue(testimonies: &[&Testimony], jury: Jury) -> Option<(u16, i16)> {
     let queue_ms = alike[alike.len() / 2].queue_ms;
     alike.sort_by_key(|it| it.growth_ms);
     Some((queue_ms, alike[(alike.len() - 1) / 2].growth_ms))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::links::extras::Extras;
+
+    /// A witness's layers, the packets that it missed of each of them, and its queue.
+    type Says = (u8, u64, u16);
+
+    const QUARTER: u64 = 0xffff;
+
+    /// The reading of so many witnesses of each kind, beside so many that are silent.
+    fn reading(are_homes: bool, silent: usize, kinds: &[(usize, Says)]) -> Option<Reading> {
+        let rates = (0..8).map(|layer| 1_000_000 << layer);
+        let title = Arc::new(TitleCost::of_rates(0, rates, 8, Extras { parts: 0, sweeps: 0 }));
+        let testimony = |(branch, (layers, missed, queue_ms)): (u8, Says)| {
+            let (layers, missed) = (LayerSet::first(layers), vec![missed; layers.into()]);
+            let sample = Sample { layers, missed, queue_ms, ..Sample::default() };
+            Testimony { branch: Branch(branch), title: title.clone(), sample }
+        };
+        let says = kinds.iter().flat_map(|(count, says)| vec![*says; *count]);
+        let all = Vec::from_iter((0..).zip(says).map(testimony));
+        let jury = Jury { witnesses: all.len() + silent, are_homes };
+        read(&Vec::from_iter(&all), jury).map(|it| it.0)
+    }
+
+    #[test]
+    fn a_minority_neither_makes_a_reading_nor_blocks_one() {
+        assert_eq!(reading(true, 5, &[(5, (4, u64::MAX, 30))]), None);
+        assert_eq!(reading(true, 0, &[(5, (4, u64::MAX, 30)), (5, (4, 0, 0))]), None);
+        assert_eq!(reading(true, 3, &[(7, (4, QUARTER, 30))]).unwrap().loss, 0.25);
+        assert_eq!(reading(true, 0, &[(7, (4, QUARTER, 30)), (3, (4, 0, 0))]).unwrap().loss, 0.25);
+    }
+
+    #[test]
+    fn liars_cannot_hide_what_honest_witnesses_get() {
+        let reading = reading(true, 0, &[(4, (4, u64::MAX, 30)), (6, (4, QUARTER, 30))]);
+        assert_eq!(reading.unwrap().loss, 0.25);
+    }
+
+    #[test]
+    fn one_or_two_liars_that_claim_every_layer_do_not_move_the_loss() {
+        for (liars, missed) in [(1, 0), (1, u64::MAX), (2, 0), (2, u64::MAX)] {
+            let reading = reading(true, 0, &[(liars, (8, missed, 30)), (7, (4, QUARTER, 30))]);
+            assert_eq!(reading.unwrap().loss, 0.25, "{liars} that miss {missed:x}");
+        }
+    }
+
+    #[test]
+    fn those_that_hold_the_highest_layers_say_what_is_dropped_of_them() {
+        let reading = reading(true, 0, &[(3, (8, u64::MAX >> 16, 30)), (7, (4, 0, 30))]);
+        assert!((0.7..0.75).contains(&reading.unwrap().loss));
+    }
+
+    #[test]
+    fn queues_of_different_lengths_are_not_the_links() {
+        let queue_ms = |queues: [u16; 4]| {
+            reading(true, 0, &queues.map(|it| (1, (4, QUARTER, it)))).unwrap().queue_ms
+        };
+        assert_eq!([[30, 33, 35, 0], [20, 50, 100, 250], [0; 4]].map(queue_ms), [33, 0, 0]);
+    }
+
+    #[test]
+    fn one_calm_link_in_nine_clears_the_link_above() {
+        assert_eq!(reading(false, 1, &[(8, (4, QUARTER, 30))]), None);
+        assert!(reading(false, 0, &[(9, (4, QUARTER, 30))]).is_some());
+    }
 }
