@@ -25,12 +25,18 @@ pub fn is_from_newcomer(packet: &[u8]) -> bool {
     matches!(*packet, [0x80..=0xff, _, _, _, _, id_len, ..] if usize::from(id_len) != SERVER_ID_LEN)
 }
 
-/// The start of the ID that a client chooses for its first packets. Any onlooker can read it.
+/// The ID that a client chooses for its first packets. Any onlooker can read it.
+pub(crate) type FirstId = [u8; 20];
+/// The start of that, by which it can tell an edge something at no cost to either.
 pub type Mark = [u8; 8];
+
+pub(crate) fn first_id(packet: &[u8]) -> Option<&FirstId> {
+    packet.get(6..)?.first_chunk()
+}
 
 /// The mark of a packet that [is from a newcomer](is_from_newcomer).
 pub fn mark_of(packet: &[u8]) -> Option<Mark> {
-    packet.get(6..)?.first_chunk().copied()
+    first_id(packet)?.first_chunk().copied()
 }
 
 /// Random connection IDs for which [`shard_of`] gives `shard`.

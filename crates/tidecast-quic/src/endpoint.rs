@@ -15,7 +15,8 @@ use tidecast_wire::time::Time;
 
 use crate::clock::instant;
 use crate::congestion::SideChannel;
-use crate::connection_id::{CONSOLE_ID_LEN, Mark, SERVER_ID_LEN, ShardIds};
+use crate::connection_id::{CONSOLE_ID_LEN, FirstId, Mark, SERVER_ID_LEN, ShardIds};
+use crate::direction::read_direction;
 use crate::intake::{Delivery, Intake};
 use crate::packet_number::Head;
 use crate::{Availability, Connection, Probe, Transmit, config};
@@ -33,7 +34,8 @@ pub struct Endpoint {
     side_channel: Arc<SideChannel>,
     rng: StdRng,
     is_swamped: bool,
-    mark: Option<Mark>,
+    /// That of its last handshake with a mark.
+    marked_id: Option<FirstId>,
     arena: BytesMut,
     buffer: Vec<u8>,
     /// Datagrams that belong to no open connection.
@@ -93,7 +95,7 @@ impl Endpoint {
             side_channel,
             rng,
             is_swamped: false,
-            mark: None,
+            marked_id: None,
             arena,
             buffer,
             queued,
@@ -106,18 +108,31 @@ impl Endpoint {
         self.is_swamped = is_swamped;
     }
 
-    /// Has a console's handshakes begin with a mark.
-    pub fn marked(self, mark: Mark) -> Self {
-        Self { mark: Some(mark), ..self }
-    }
-
     /// Starts a console's handshake.
     pub fn connect(&mut self, now: Time, edge: SocketAddr) -> Result<Connection, ConnectError> {
+        self.connect_marked(now, edge, None)
+    }
+
+    /// The edge that a datagram sends the last marked handshake on to, if it does. That is told only once.
+    pub fn take_direction(&mut self, datagram: &[u8]) -> Option<SocketAddr> {
+        read_direction(datagram, self.marked_id.as_ref()?).inspect(|_| self.marked_id = None)
+    }
+
+    /// Starts a handshake that may have a mark.
+    pub fn connect_marked(
+        &mut self,
+        now: Time,
+        edge: SocketAddr,
+        mark: Option<Mark>,
+    ) -> Result<Connection, ConnectError> {
         let (client, name) = self.client.as_ref().ok_or(ConnectError::NoDefaultClientConfig)?;
         let intake = Box::new(Intake::new());
         let mut config = client.sharing(intake.key.clone());
-        let mut first_id: [u8; 20] = self.rng.random();
-        self.mark.inspect(|mark| first_id[..mark.len()].copy_from_slice(mark));
+        let mut first_id: FirstId = self.rng.random();
+        if let Some(mark) = mark {
+            first_id[..mark.len()].copy_from_slice(&mark);
+            self.marked_id = Some(first_id);
+        }
         let first_id = ConnectionId::new(&first_id);
         config.initial_dst_cid_provider(Arc::new(move || first_id));
         let (handle, quic) = self.quic.connect(instant(now), config, edge, name)?;
@@ -266,6 +281,11 @@ impl Endpoint {
             let datagrams = buffer.chunks(sent.segment_size);
             self.queued.extend(datagrams.map(|datagram| (sent.to, datagram.to_vec())));
         }
+        self.forget(connection);
+    }
+
+    /// Forgets a connection, and tells the peer nothing.
+    pub fn forget(&mut self, connection: Connection) {
         self.quic.handle_event(connection.handle, EndpointEvent::drained());
     }
 

@@ -13,7 +13,7 @@ pub const PROBE: &[u8] = b"\xc0\x1a\x1a\x1a\x1a\0\0tidecast/1?";
 /// key pass that has failed, and answers that as a probe.
 const LONG_PROBE: &[u8] = b"\xc0\x1a\x1a\x1a\x1a\0\0k?tidecast/";
 /// An answer has this, and then a byte of its own.
-const STEM: &[u8] = PROBE.split_at(PROBE.len() - 1).0;
+pub(crate) const STEM: &[u8] = PROBE.split_at(PROBE.len() - 1).0;
 
 /// What a console says of itself in a probe.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

@@ -129,9 +129,9 @@ impl Uplink {
 
     fn dial(&self, sockets: &dyn Sockets, edge: SocketAddr) -> io::Result<Stay> {
         let socket = sockets.console(&self.network, edge)?;
-        let endpoint = Endpoint::console(self.profile.tls(), FLEET_SERVER_NAME, rand::random());
-        let mut endpoint = endpoint.marked(self.key.mark());
-        let connection = endpoint.connect(now(), edge).map_err(io::Error::other)?;
+        let mut endpoint = Endpoint::console(self.profile.tls(), FLEET_SERVER_NAME, rand::random());
+        let connection = endpoint.connect_marked(now(), edge, Some(self.key.mark()));
+        let connection = connection.map_err(io::Error::other)?;
         let mut stay = Stay {
             endpoint,
             connection,

@@ -134,6 +134,8 @@ stats! {
     Counter control_bytes,
     /// Consoles that were invited to move to their links' home edges.
     Counter invitations,
+    /// Handshakes that were sent on to those edges before they began.
+    Counter directions,
     /// Bytes that this edge's consoles received, by its own unicast and their reports of channels and relays.
     Counter delivered_bytes,
     /// Bytes of channel packets and unicast that it sent before it last started.

@@ -2,17 +2,44 @@
 
 use std::net::SocketAddr;
 
-use tidecast_quic::ConnectionEvent;
+use tidecast_quic::{ConnectionEvent, Mark, TAKES_DIRECTION};
 use tidecast_wire::time::Time;
 
-use super::{Attempt, Connections, Current, HANDSHAKE_PATIENCE};
+use super::{Attempt, Connections, Current, HANDSHAKE_PATIENCE, MOVE_INTERVAL};
 use crate::download::DownloadState;
 use crate::outbox::Failure;
 use crate::stall::PATIENCE;
 
 impl Connections {
+    /// Starts a handshake that the edge may send on to the console's home edge. Only one in a while is so, since a
+    /// firewall may drop that answer, and the home edge may be out of reach.
+    pub(super) fn ask_the_way(&mut self, now: Time, edge: SocketAddr) {
+        let asks = self.asked_the_way.is_none_or(|last| now - last >= MOVE_INTERVAL);
+        if asks {
+            self.asked_the_way = Some(now);
+        }
+        self.begin_handshake(now, edge, asks.then_some(TAKES_DIRECTION));
+    }
+
+    /// An edge has sent its handshake on. If the home edge fails it, it comes back.
+    pub(super) fn follow_direction(&mut self, now: Time, from: SocketAddr, home: SocketAddr) {
+        let is_to_it = |attempt: &&Attempt| attempt.connection.remote_address() == from;
+        let Some(began) = self.attempts.iter().find(is_to_it).map(|it| it.began) else { return };
+        // That edge has kept nothing, so it is sent no word of the end.
+        for attempt in self.attempts.extract_if(.., |it| is_to_it(&&*it)) {
+            self.endpoint.forget(attempt.connection);
+        }
+        self.dialer.directed(now, from, now - began);
+        self.moving = Some((home, now));
+        self.shake_hands(now, home);
+    }
+
     pub(super) fn shake_hands(&mut self, now: Time, edge: SocketAddr) {
-        match self.endpoint.connect(now, edge) {
+        self.begin_handshake(now, edge, None);
+    }
+
+    fn begin_handshake(&mut self, now: Time, edge: SocketAddr, mark: Option<Mark>) {
+        match self.endpoint.connect_marked(now, edge, mark) {
             Ok(connection) => self.attempts.push(Attempt {
                 connection,
                 began: now,

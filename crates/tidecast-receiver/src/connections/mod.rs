@@ -60,6 +60,8 @@ pub(crate) struct Connections {
     current: Option<Current>,
     /// The home edge that it last dialled, and when. It keeps its connection until that answers.
     moving: Option<(SocketAddr, Time)>,
+    /// When it last let an edge send its handshake on to one.
+    asked_the_way: Option<Time>,
     /// When the edge will have been silent for too long.
     patience_ends: Option<Time>,
     last_turn: Time,
@@ -119,6 +121,7 @@ impl Connections {
             uplink_free: now,
             current,
             moving,
+            asked_the_way: None,
             patience_ends,
             turned_away: None,
             // On a jammed link a whole crowd waits so long, and must not open its tunnels together.
@@ -135,6 +138,10 @@ impl Connections {
             if let Some(edge) = self.pass_holder.hear(arrived, datagram) {
                 self.dialer.answered_pass(arrived, edge);
             }
+            return false;
+        }
+        if let Some(home) = self.endpoint.take_direction(datagram) {
+            self.follow_direction(arrived, from, home);
             return false;
         }
         let arrival = self.endpoint.handle(arrived, from, datagram);
@@ -376,7 +383,7 @@ impl Connections {
                 false => Pace::Steady,
             };
             match self.dialer.dial(now, pace) {
-                Some(Call::Handshake(edge)) => self.shake_hands(now, edge),
+                Some(Call::Handshake(edge)) => self.ask_the_way(now, edge),
                 Some(Call::Probe(edge)) => self.endpoint.probe(edge, self.dialer.probe(now)),
                 None => return,
             }

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
 
 use tidecast_wire::catalogue::{Stack, Title};
-use tidecast_wire::ids::Name;
+use tidecast_wire::ids::{EdgeId, Name};
 use tidecast_wire::network_map::{Feed, LinkIndex, NetworkMap};
 use tidecast_wire::relay::MAX_RELAY_TITLES;
 use tidecast_wire::time::Time;
@@ -14,7 +14,7 @@ use tidecast_wire::time::Time;
 use super::branch::Branch;
 use super::claims::Lines;
 use super::division::Supply;
-use super::home::Homes;
+use super::home::{EdgeLoads, Homes};
 use super::link_state::LinkState;
 use super::outcomes::Outcomes;
 use super::placement::Placement;
@@ -148,6 +148,11 @@ impl LinkTable {
     /// The link that the map and the feed put an address on.
     pub fn link_of(&self, address: IpAddr) -> LinkIndex {
         self.placement.link_of(address)
+    }
+
+    /// The edge that a console at this address belongs on, if that is another with room.
+    pub fn better_edge(&self, address: IpAddr, loads: &EdgeLoads) -> Option<EdgeId> {
+        self.homes.better_edge(self.link_of(address), loads)
     }
 
     /// What is known of the lines below a link.

@@ -7,8 +7,8 @@ use std::time::Duration;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use tidecast_quic::{
-    Arrival, Availability, ConnectionEvent, Delivery, Endpoint, Incoming, PROBE, Probe, Transmit,
-    is_from_newcomer, mark_of,
+    Arrival, Availability, ConnectionEvent, Delivery, Endpoint, Incoming, PROBE, Probe,
+    TAKES_DIRECTION, Transmit, direction, is_from_newcomer, mark_of,
 };
 use tidecast_wire::key_pass;
 use tidecast_wire::message::{Message, Request};
@@ -168,6 +168,9 @@ impl<S: Service> Server<S> {
             self.route(arrived, (from, datagram), Welcome::IfRoom, host);
         } else if self.admits_as_relay(arrived, from, datagram) {
             self.route(arrived, (from, datagram), Welcome::Always, host);
+        } else if let Some(answer) = self.direction(from, datagram) {
+            self.shared.stats.directions.add(1);
+            self.endpoint.send_bare(from, answer);
         } else if self.newcomers.lets_pass(self.has_backlog) {
             self.route(arrived, (from, datagram), Welcome::IfRoom, host);
         } else if self.sessions.is_strained() || !self.newcomers.push(arrived, from, datagram) {
@@ -323,6 +326,12 @@ impl<S: Service> Server<S> {
         entry.heard = arrived;
         self.endpoint.deliver(&mut entry.connection, delivery);
         true
+    }
+
+    /// What sends a handshake's first datagram on to its console's home edge, if that is another and it may be.
+    fn direction(&self, from: SocketAddr, datagram: &[u8]) -> Option<Vec<u8>> {
+        mark_of(datagram).filter(|mark| *mark == TAKES_DIRECTION)?;
+        direction(datagram, self.sessions.home_edge(from.ip().to_canonical())?)
     }
 
     /// Whether a handshake's first datagram is to go ahead of all others. If so, it is counted.

@@ -1,6 +1,6 @@
 //! What a server offers above QUIC: an edge's sessions, or a relay's.
 
-use std::net::IpAddr;
+use std::net::{IpAddr, SocketAddr};
 
 use tidecast_quic::{Availability, Probe};
 use tidecast_wire::message::ToEdge;
@@ -27,6 +27,9 @@ pub trait Service {
     fn free_places(&self) -> u64;
     fn refuses_all(&self) -> bool;
     fn relays(&self) -> Option<&ListedRelays> {
+        None
+    }
+    fn home_edge(&self, _address: IpAddr) -> Option<SocketAddr> {
         None
     }
     /// Whether to spend any time on a datagram from a console that has no connection.
@@ -110,6 +113,10 @@ impl Service for SessionTable {
 
     fn relays(&self) -> Option<&ListedRelays> {
         Some(self.relays())
+    }
+
+    fn home_edge(&self, address: IpAddr) -> Option<SocketAddr> {
+        self.home_edge(address)
     }
 
     fn afford_handshake(&self, now: Time, address: IpAddr) -> bool {

@@ -7,7 +7,7 @@ mod receipts;
 mod sweep;
 
 use std::collections::{BTreeMap, VecDeque};
-use std::net::{IpAddr, Ipv6Addr};
+use std::net::{IpAddr, Ipv6Addr, SocketAddr};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
@@ -15,6 +15,7 @@ use std::time::Duration;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use tidecast_quic::{Availability, Probe};
+use tidecast_wire::ids::EdgeId;
 use tidecast_wire::key_pass::SealingKey;
 use tidecast_wire::message::{Message, Notice, Request, ToConsole, ToEdge, WAITING_REPORTS};
 use tidecast_wire::processor::prefetch;
@@ -70,6 +71,8 @@ pub struct SessionTable {
     silence: Silence,
     outage: Outage,
     relays: ListedRelays,
+    /// The edges' addresses, for consoles on IPv4 and on IPv6.
+    edges: [BTreeMap<EdgeId, SocketAddr>; 2],
     strain: Strain,
     /// When the next turn of unicast may be, while it is swamped or has a backlog.
     swamped_turn: Time,
@@ -121,6 +124,7 @@ impl SessionTable {
             silence: Silence::default(),
             outage: Outage::default(),
             relays: Default::default(),
+            edges: Default::default(),
             strain: Strain::None,
             swamped_turn: Time::default(),
             outlook: Outlook::default(),
@@ -425,6 +429,7 @@ impl SessionTable {
             self.fleet_view = self.shared.fleet_view();
             self.outage.review(moment.now, in_service(moment, &self.fleet_view, connections));
             self.relays.follow(&moment.catalogue.network);
+            self.follow_edges(moment.catalogue);
             self.shared.port.review(moment.now, self.shared.stats.multicast_bytes.get());
             self.shared.port.share_among(self.fleet_view.links.fetching());
             self.review_passes(moment, moment.now - self.last_sweep, connections);

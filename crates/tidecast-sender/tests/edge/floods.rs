@@ -88,9 +88,9 @@ impl Meeting {
         let config = ServerConfig { tls, shard: 0, shards: 1, seed: [1; 32] };
         let mut server = Server::new(edge.shared.clone(), config);
         server.handle_timeout(moment(edge.now, &edge.catalogue), &mut edge.store, &mut Trusting);
-        let client = Endpoint::console(fleet.console_profile().tls(), FLEET_SERVER_NAME, [2; 32]);
-        let mut client = client.marked(mark);
-        let connection = client.connect(edge.now, address(1)).unwrap();
+        let tls = fleet.console_profile().tls();
+        let mut client = Endpoint::console(tls, FLEET_SERVER_NAME, [2; 32]);
+        let connection = client.connect_marked(edge.now, address(1), Some(mark)).unwrap();
         Self { edge, server, client, connection, from }
     }
 

@@ -4,11 +4,15 @@ use std::time::Duration;
 
 use tidecast_fabric::Change;
 use tidecast_sim::bench::{Size, play};
-use tidecast_sim::{Customer, Fault, Mode, Outcome, Scenario, Trouble, run};
+use tidecast_sim::{Customer, Disk, Fault, Mode, Outcome, Scenario, Trouble, run};
 use tidecast_wire::catalogue::Provider;
 
 fn invitations(outcome: &Outcome) -> u64 {
     outcome.stats.iter().map(|stats| stats.invitations).sum()
+}
+
+fn directions(outcome: &Outcome) -> u64 {
+    outcome.stats.iter().map(|stats| stats.directions).sum()
 }
 
 /// Checks that each console of a large map finishes within 1% of its time in a small one.
@@ -16,37 +20,53 @@ fn moving_costs_little(small_map: Scenario) -> Outcome {
     let small_map = Scenario { length: 18_000_000, ..small_map };
     let stayed = run(&small_map, false).unwrap();
     let moved = run(&Scenario { access_links: 1000, ..small_map }, false).unwrap();
-    assert!(invitations(&stayed) == 0 && invitations(&moved) >= 3);
+    assert_eq!((invitations(&stayed), directions(&stayed)), (0, 0));
     for (moved, stayed) in moved.took.iter().flatten().zip(stayed.took.iter().flatten()) {
         assert!(*moved < stayed.mul_f64(1.01), "{moved:?} against {stayed:?}");
     }
     moved
 }
 
+/// These edges are down as the consoles arrive, so those that belong on them have to move.
+fn with_late(edges: &[usize], mut scenario: Scenario) -> Scenario {
+    let trouble = Trouble::KillEdges(edges.to_vec(), Disk::Kept);
+    scenario.faults.push(Fault { at: Duration::ZERO, lasts: Duration::from_secs(6), trouble });
+    scenario.customers.iter_mut().for_each(|customer| customer.arrives += Duration::from_secs(3));
+    scenario
+}
+
+#[test]
+fn consoles_shake_hands_only_with_their_home_edges() {
+    let outcome = moving_costs_little(Scenario::steady(5, 8));
+    assert!((3..=8).contains(&directions(&outcome)) && invitations(&outcome) == 0);
+}
+
 #[test]
 fn consoles_move_to_their_home_edges_at_little_cost() {
-    let mut scenario = Scenario::steady(5, 8);
+    let mut scenario = with_late(&[3, 4], Scenario::steady(5, 8));
     scenario.customers[0].multicast = false;
-    let outcome = moving_costs_little(scenario);
-    assert!(invitations(&outcome) <= 8, "a console was invited again at its home edge");
+    let invitations = invitations(&moving_costs_little(scenario));
+    assert!(invitations >= 3);
+    assert!(invitations <= 8, "a console was invited again at its home edge");
 }
 
 #[test]
 fn a_short_download_is_not_moved() {
-    let scenario = Scenario { access_links: 1000, ..Scenario::steady(5, 4) };
+    let scenario = with_late(&[3, 4], Scenario { access_links: 1000, ..Scenario::steady(5, 8) });
     assert_eq!(invitations(&run(&scenario, false).unwrap()), 0);
 }
 
 #[test]
 fn a_home_edge_that_consoles_cannot_reach_does_not_stall_them() {
     let strand = |edge| Fault {
-        at: Duration::from_secs(2),
+        at: Duration::ZERO,
         lasts: Duration::from_secs(60),
         trouble: Trouble::StrandEdge(edge),
     };
     let mut scenario = Scenario { faults: vec![strand(1)], ..Scenario::steady(3, 12) };
     scenario.customers.iter_mut().for_each(|customer| customer.multicast = false);
-    moving_costs_little(scenario);
+    assert!(directions(&moving_costs_little(scenario.clone())) >= 3);
+    assert!(invitations(&moving_costs_little(with_late(&[1], scenario))) >= 3);
 }
 
 /// The worst stretch of a crowd on a link that carries three of its fastest lines.

@@ -343,6 +343,14 @@ impl Dialer {
         }
     }
 
+    /// An edge has sent a handshake on to another, after this `round_trip`. It gets the next, if that one has not
+    /// answered in its time.
+    pub fn directed(&mut self, now: Time, address: SocketAddr, round_trip: Duration) {
+        if let Some(index) = self.edge(address) {
+            self.edges[index].answered = Some(now + round_trip + FIRST_GAP);
+        }
+    }
+
     /// When [`Self::dial`] next has a call.
     pub fn deadline(&self) -> Option<Time> {
         let probe = self.search.as_ref().filter(|_| self.usable().next().is_some())?.next_probe;

@@ -1,8 +1,9 @@
 //! Takes a console from its hello to a session, by way of a wait for its title.
 
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::sync::Arc;
 
-use tidecast_wire::catalogue::Title;
+use tidecast_wire::catalogue::{Catalogue, Title};
 use tidecast_wire::refusal::Refusal;
 
 use super::{Entry, SessionTable, address_of};
@@ -19,6 +20,22 @@ use crate::sessions::session::{Context, Session};
 use crate::sessions::waiter::{Rest, Waiter};
 
 impl SessionTable {
+    /// Where a console at this address had better shake hands, if not here.
+    pub fn home_edge(&self, address: IpAddr) -> Option<SocketAddr> {
+        let home = self.fleet_view.links.better_edge(address, &self.fleet_view.loads)?;
+        self.edges[usize::from(address.is_ipv6())].get(&home).copied()
+    }
+
+    pub(super) fn follow_edges(&mut self, catalogue: &Catalogue) {
+        let families = [Ipv4Addr::UNSPECIFIED.into(), Ipv6Addr::UNSPECIFIED.into()];
+        for (known, family) in self.edges.iter_mut().zip(families) {
+            let edges = catalogue.edges_on(catalogue.stack_of(family));
+            if known != edges {
+                known.clone_from(edges);
+            }
+        }
+    }
+
     /// Offers a console its title, or has it wait for that.
     pub(super) fn admit(
         &mut self,
