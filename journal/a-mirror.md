@@ -33,6 +33,7 @@ Its catalogue is saved first, and the public tree is then made to match. So noth
 - **A patch back is public only once both of its builds have been released.** A fleet serves it with the older build alone. It has none of the newer one's bytes, but it tells that there is one, and which files stay.
 - **A time that has passed can still be called off.** A step makes its edit before it releases what is due. In the other order, the command that puts a late release off would first release it.
 - **An import holds its build.** A bundle does not say whether it is out, and the other default would release a secret by a slip.
+- **Each step has a second of its own,** as its branch files' time. An index is padded, so two of them have one length, and rsync and nginx would take a rollback within a second for no change. That order also shows a private folder that was restored from before a withdrawal.
 - **A branch file can be replayed until it expires.** A process refuses one that is older than another that it has seen. The folder's record could remember that too, but a player who then changed mirrors would be stuck.
 
 ## Wrong guesses

@@ -80,8 +80,8 @@ impl Catalogue {
 
     /// Makes the moves and releases that are due, and returns the builds that this releases.
     pub fn settle(&mut self, now: u64) -> Vec<Name> {
-        // Consoles refuse a branch file that is older than one that they have seen.
-        self.signed = self.signed.max(now);
+        // This puts the steps in order, even within a second or if the clock goes back.
+        self.signed = now.max(self.signed + 1);
         self.expires = now.saturating_add(self.valid_for);
         self.branches.values_mut().for_each(|branch| *branch = branch.settled(now));
         let is_due = |build: &&Entry| match build.release {

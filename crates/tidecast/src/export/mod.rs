@@ -104,6 +104,7 @@ impl Export {
     fn change(&self, edit: impl FnOnce(&mut Catalogue) -> Result<()>) -> Result<Catalogue> {
         let _lock = self.lock()?;
         let (mut catalogue, signer) = (self.catalogue()?, self.signer()?);
+        public::check_not_ahead(self, &catalogue)?;
         edit(&mut catalogue)?;
         for build in catalogue.settle(own_time()) {
             note!("Released {build}");

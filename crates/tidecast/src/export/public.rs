@@ -8,6 +8,7 @@ use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
+use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, ensure};
 use rayon::prelude::*;
@@ -77,6 +78,31 @@ pub fn update(export: &Export, catalogue: &Catalogue, signer: &MirrorSigner) -> 
     sync(&tree.root.join(NAMES))?;
     sync(&tree.root)?;
     first_error
+}
+
+/// Fails if a later catalogue has changed the tree. This one would undo that, and perhaps a withdrawal.
+pub fn check_not_ahead(export: &Export, catalogue: &Catalogue) -> Result<()> {
+    let (names, folder) = (names(catalogue), export.public().join(NAMES));
+    let files = fs::read_dir(folder).into_iter().flatten().flatten().map(|entry| entry.path());
+    for path in files {
+        let read = fs::read(&path).ok().and_then(|bytes| BranchFile::read(&bytes, &[]).ok());
+        let Some(later) = read.filter(|file| file.signed > catalogue.signed) else { continue };
+        let implied = match names.get(&later.name) {
+            None => None,
+            Some(Target::Withdrawal) => Some(None),
+            Some(Target::Preview(build)) => {
+                Some(Some(export.bundle(build)?.index.preview().encode()))
+            }
+            Some(Target::Index(build)) => Some(Some(export.bundle(build)?.index.encode())),
+        };
+        ensure!(
+            implied == Some(later.index),
+            "{} has changed since the private folder was saved. Restore a newer one. \
+             Or delete that file, and repeat the lost commands before the tree is served",
+            path.display()
+        );
+    }
+    Ok(())
 }
 
 fn showing(build: &Entry) -> Showing {
@@ -201,9 +227,14 @@ impl Tree<'_> {
 
     fn write(&self, path: &str, bytes: &[u8]) -> Result<()> {
         let (unfinished, path) = (self.unfinished()?, self.root.join(path));
-        let written =
-            write_durably(&unfinished, bytes).and_then(|()| fs::rename(unfinished, &path));
-        written.with_context(|| format!("can't write {}", path.display()))
+        let replace = || {
+            let mut file = File::create_new(&unfinished)?;
+            file.write_all(bytes)?;
+            // rsync and nginx tell versions apart by their length and the second of this time.
+            file.set_modified(SystemTime::UNIX_EPOCH + Duration::from_secs(self.catalogue.signed))?;
+            file.sync_all().and_then(|()| fs::rename(&unfinished, &path))
+        };
+        replace().with_context(|| format!("can't write {}", path.display()))
     }
 
     /// That path, with nothing there.

@@ -1,5 +1,6 @@
 //! What each step leaves in an export's public tree.
 
+use std::os::unix::fs::MetadataExt;
 use std::time::{Duration, Instant};
 
 use tidecast_builds::Index;
@@ -169,4 +170,29 @@ fn an_export_guards_its_key_its_public_tree_and_its_players_against_slips() {
     fs::rename(work.path("x/private"), work.path("lost")).unwrap();
     work.refuse(&publish, "Restore the private folder");
     assert!(shows(work, "one"));
+}
+
+#[test]
+fn a_private_folder_from_before_a_withdrawal_does_not_undo_it() {
+    let work = &Workdir::new();
+    work.run(&export_small(work, "one", ""));
+    work.tool("cp", &["-a", "x/private", "backup"]);
+    let restore = || work.tool("sh", &["-c", "rm -r x/private && cp -a backup x/private"]);
+    work.run("refresh --export x");
+    restore();
+    work.run("withdraw --export x one");
+    restore();
+    work.refuse("refresh --export x", "has changed since the private folder was saved");
+    assert!(!shows(work, "one"));
+}
+
+#[test]
+fn steps_within_one_second_give_a_branch_file_different_times() {
+    let work = &Workdir::new();
+    work.run(&export_small(work, "one", ""));
+    let times = [(); 4].map(|()| {
+        work.run("refresh --export x");
+        work.path("x/public/names/one").metadata().unwrap().mtime()
+    });
+    assert!(times.is_sorted_by(|earlier, later| earlier < later), "{times:?}");
 }

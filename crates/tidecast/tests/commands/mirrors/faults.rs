@@ -186,8 +186,6 @@ fn a_branch_file_that_has_expired_is_older_or_is_another_names_is_not_believed()
         let [origin, cache, other_cache] = ["", "copy", "copy"].map(|it| mirror(work, it));
         work.run("branch set --export x live game-1");
         work.tool("cp", &["-r", "x/public", "copy"]);
-        let began = Instant::now();
-        wait_for("the next second", || began.elapsed() > Duration::from_secs(1));
         work.run("branch set --export x live game-2");
         install_from(&origin, "live").run(work.path("game"), &mut |_| {}).unwrap();
         origin.renew(&format!("{URL}/copy"), &[]).unwrap();
