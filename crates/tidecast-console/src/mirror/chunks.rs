@@ -129,6 +129,15 @@ impl Chunks {
         Ok(span)
     }
 
+    /// Ends the requests, and gives the whole spans that were waiting for their turn.
+    pub fn into_arrived(self) -> Vec<Span> {
+        let mut arrived = Vec::new();
+        for mut request in self.asked {
+            arrived.extend(std::iter::from_fn(|| request.spans.try_recv().ok()?.ok()));
+        }
+        arrived
+    }
+
     fn measure_rate(&mut self) {
         let (rate, since, count) = self.rate;
         if since.elapsed() >= RATE_SAMPLE {

@@ -188,8 +188,22 @@ impl<'a, 'b> Transfer<'a, 'b> {
     }
 
     /// Fetches until the plan is carried out, the mirror fails, or the download is held up.
-    fn attempt(&mut self, Plan { spans, decodes, .. }: Plan) -> Result<(), Failure> {
-        let mut chunks = Chunks::new(self.session.files(), &self.owner, &self.layout, &spans);
+    fn attempt(&mut self, plan: Plan) -> Result<(), Failure> {
+        let mut chunks = Chunks::new(self.session.files(), &self.owner, &self.layout, &plan.spans);
+        let outcome = self.receive(&mut chunks, plan);
+        if !matches!(outcome, Err(Failure::Lasting(Error::Sink(_)))) {
+            for span in chunks.into_arrived() {
+                let _a_wrong_one_is_fetched_again = self.take(span)?;
+            }
+        }
+        outcome
+    }
+
+    fn receive(
+        &mut self,
+        chunks: &mut Chunks,
+        Plan { spans, decodes, .. }: Plan,
+    ) -> Result<(), Failure> {
         let (mut decodes, mut awaited) = (VecDeque::from(decodes), spans.iter().peekable());
         let before = (self.proven_here, self.held_bytes + self.coded_bytes);
         loop {
@@ -216,18 +230,12 @@ impl<'a, 'b> Transfer<'a, 'b> {
                     span = chunks.next(), if !is_full => Step::Came(span),
                 }
             });
-            let is_right = match (step, &mut self.writers) {
-                (None, _) => true,
-                (Some(Step::Written(written)), _) => self.note_written(written)?,
-                (Some(Step::Came(span)), Some(writers)) => {
-                    writers.submit(span?);
+            let is_right = match step {
+                None => true,
+                Some(Step::Written(written)) => self.note_written(written)?,
+                Some(Step::Came(span)) => {
                     awaited.next();
-                    true
-                }
-                (Some(Step::Came(span)), None) => {
-                    let span = span?;
-                    awaited.next();
-                    self.store(span.number, span.bytes())?
+                    self.take(span?)?
                 }
             };
             if !is_right {
@@ -256,6 +264,13 @@ impl<'a, 'b> Transfer<'a, 'b> {
         }
         self.session.is_waiting_for_sink = false;
         Ok(is_right)
+    }
+
+    /// Stores a span, or has a writer do so. Returns `false` if it is already known to be wrong.
+    fn take(&mut self, span: Span) -> Result<bool, SinkError> {
+        let Some(writers) = &mut self.writers else { return self.store(span.number, span.bytes()) };
+        writers.submit(span);
+        Ok(true)
     }
 
     /// Proves a span and gives it to the storage. Returns whether it was right.
