@@ -40,3 +40,4 @@ Its catalogue is saved first, and the public tree is then made to match. So noth
 
 - **I first kept to a cap by reading slowly,** as `curl --limit-rate` does. The sockets' buffers took the rest: 16 consoles that were allowed 12.0 Mbit/s drew the whole link of 15.5, and 7 of them were still draining their buffers 10 s after the server had stopped. A request now asks for a second of the cap, and is paid for first.
 - **I first kept two requests open at all times.** On a slow line the second holds minutes of bytes in memory, which a pause throws away. The next request now goes out when a second of bytes, or three round trips of them, is left.
+- **A download that stopped dropped the spans that were waiting for their turn.** On a busy machine a turn to the fleet fetched 17 MB of 60 again. They are now stored first, out of order.

@@ -110,11 +110,12 @@ fn an_install_keeps_to_its_cap_pauses_and_resumes_where_it_was_cancelled() {
         assert!((progress.download.mirror_bytes as f64) < allowed);
         control.cancel();
         assert!(matches!(running.join().unwrap(), Err(Error::Download(console::Error::Cancelled))));
-        let held = control.progress().download.proven_bytes;
+        let first = control.progress().download.mirror_bytes;
 
         let installed = install_from(&mirror, "big").run(work.path("game"), &mut |_| {}).unwrap();
         assert_holds(work, "big");
-        assert!(held > 10_000_000 && installed.download.mirror_bytes < 42_000_000 - held);
+        let second = installed.download.mirror_bytes;
+        assert!(first >= 19_000_000 && first + second < 42_000_000, "{first} and {second}");
     });
 }
 
