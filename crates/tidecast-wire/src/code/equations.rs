@@ -116,11 +116,11 @@ impl Equations {
 
     /// The program that makes these source rows from the precoded rows.
     pub(super) fn encoder(&self, ids: impl Iterator<Item = u32>) -> Program {
-        let (mut program, mut terms) = (Program::default(), Vec::new());
-        for id in ids {
-            self.push_terms(id.into(), &mut terms);
-            program.push(id as Index, NONE, terms.drain(..));
-        }
+        let mut rows = Vec::from_iter(ids.map(|id| (id as Index, self.terms(id.into()))));
+        // The processor then foresees where each sum ends.
+        rows.sort_by_key(|(_, terms)| terms.len());
+        let mut program = Program::default();
+        rows.into_iter().for_each(|(id, terms)| program.push(id, NONE, terms));
         program
     }
 
