@@ -4,7 +4,7 @@ use std::io::IoSlice;
 use std::sync::Mutex;
 
 use tidecast_wire::pool::{CHUNK, Chunk, Pool};
-use tidecast_wire::processor::streaming;
+use tidecast_wire::processor::{CACHE_LINE, prefetch, streaming};
 
 use crate::lock;
 use crate::page_cache::PAGE;
@@ -32,17 +32,26 @@ impl Buffer {
         self.chunks.len() * CHUNK
     }
 
-    pub fn append(&mut self, pool: &Pool, mut bytes: &[u8]) {
-        while !bytes.is_empty() {
-            let within = self.len % CHUNK;
-            if within == 0 {
-                self.chunks.push(pool.take());
+    /// It takes all its chunks first, since the pool's lock would wait for each store before it.
+    pub fn append(&mut self, pool: &Pool, parts: [&[u8]; 3]) {
+        let (start, added) = (self.len, parts.iter().map(|it| it.len()).sum::<usize>());
+        self.len += added;
+        self.chunks.resize_with(self.len.div_ceil(CHUNK), || pool.take());
+        let mut chunks = self.chunks[start / CHUNK..].iter_mut().map(|chunk| &mut chunk[..]);
+        let mut room = chunks.next().map_or(&mut [][..], |first| &mut first[start % CHUNK..]);
+        // A store to part of a line waits for the rest of it.
+        prefetch(&room[..room.len().min(CACHE_LINE + 1)]);
+        streaming(|streamer| {
+            for mut bytes in parts {
+                while !bytes.is_empty() {
+                    if room.is_empty() {
+                        room = chunks.next().expect("it has taken enough");
+                    }
+                    let piece = bytes.split_off(..bytes.len().min(room.len())).expect("it has so many");
+                    streamer.copy(room.split_off_mut(..piece.len()).expect("they fit"), piece);
+                }
             }
-            let (piece, rest) = bytes.split_at(bytes.len().min(CHUNK - within));
-            let chunk = &mut self.chunks[self.len / CHUNK];
-            streaming(|streamer| streamer.copy(&mut chunk[within..], piece));
-            (self.len, bytes) = (self.len + piece.len(), rest);
-        }
+        });
     }
 
     /// Fills `bytes` from `offset` on, as far as it goes.

@@ -113,9 +113,7 @@ impl Regions {
     pub fn append(&mut self, header: &[u8], row: &ReceivedRow) {
         let region = &mut self.regions[row.generation as usize];
         let (bytes_before, memory_before) = (region.buffer.len(), region.buffer.memory());
-        for bytes in [&mem::take(&mut region.last_page), header, &row.bytes] {
-            region.buffer.append(&self.pool, bytes);
-        }
+        region.buffer.append(&self.pool, [&mem::take(&mut region.last_page), header, &row.bytes]);
         self.buffered += region.buffer.memory() - memory_before;
         region.tally.bytes += (header.len() + row.bytes.len()) as u32;
         region.tally.count(row);

@@ -1,15 +1,15 @@
 //! A queue of one channel's symbols.
 //!
-//! A fast line's symbols wait for longer than the processor's cache keeps them, and a short copy to
-//! memory that is out of the cache stalls it. So they gather in one small buffer, which is streamed out when full.
+//! A fast line's symbols wait for longer than the processor's cache keeps them. So the memory at both ends of the
+//! queue is loaded a few symbols ahead, while the processor decrypts and checks others.
 
 use std::collections::VecDeque;
 
 use tidecast_wire::pages::{Chunk, HUGE_PAGE, Pages};
-use tidecast_wire::processor::{CACHE_LINE, prefetch, streaming};
+use tidecast_wire::processor::{CACHE_LINE, prefetch};
 
 const SEGMENT: usize = 64 << 10;
-/// Symbols are loaded back into cache this many bytes before their turn.
+/// Memory is loaded into cache this many bytes before its turn.
 const AHEAD: usize = 8 << 10;
 
 #[derive(Default)]
@@ -17,58 +17,54 @@ pub(super) struct SymbolQueue {
     lengths: VecDeque<u16>,
     /// Each with the bytes of it that are used.
     segments: VecDeque<(Chunk, usize)>,
-    latest: Vec<u8>,
-    /// Where the first symbol is, in the first segment or else among the latest.
+    /// Where the first symbol is in the first segment.
     start: usize,
+    /// The last is the next to be used.
     spare: Vec<Chunk>,
 }
 
 impl SymbolQueue {
     pub fn push(&mut self, symbol: &[u8]) {
-        if self.latest.len() + room_for(symbol.len()) > SEGMENT {
-            self.stream_out();
+        let room = room_for(symbol.len());
+        if self.segments.back().is_none_or(|(_, used)| used + room > SEGMENT) {
+            self.add_segment();
         }
-        let end = self.latest.len() + room_for(symbol.len());
-        self.latest.extend_from_slice(symbol);
-        self.latest.resize(end, 0);
+        let (segment, used) = self.segments.back_mut().expect("it has just made sure of one");
+        load([Some(segment), self.spare.last()], *used + AHEAD, room);
+        segment[*used..][..symbol.len()].copy_from_slice(symbol);
+        *used += room;
         self.lengths.push_back(symbol.len() as u16);
     }
 
     pub fn front(&self) -> &[u8] {
-        let bytes = self.segments.front().map_or(&self.latest[..], |(bytes, _)| bytes);
-        &bytes[self.start..][..self.lengths.front().map_or(0, |len| usize::from(*len))]
+        let front = self.segments.front().zip(self.lengths.front());
+        front.map_or(&[], |((segment, _), len)| &segment[self.start..][..usize::from(*len)])
     }
 
     pub fn pop(&mut self) {
         let room = self.lengths.pop_front().map_or(0, |len| room_for(len.into()));
-        self.load(self.start + AHEAD, room);
+        load([0, 1].map(|at| self.segments.get(at).map(|it| &it.0)), self.start + AHEAD, room);
         self.start += room;
         if let Some((emptied, _)) = self.segments.pop_front_if(|(_, used)| *used == self.start) {
             self.spare.push(emptied);
             self.start = 0;
-        } else if self.lengths.is_empty() {
-            self.latest.clear();
-            self.start = 0;
         }
     }
 
-    /// Starts to load so many bytes, from an offset that counts from the first segment.
-    fn load(&self, offset: usize, length: usize) {
-        if let Some((segment, _)) = self.segments.get(offset / SEGMENT) {
-            prefetch(&segment[offset % SEGMENT..SEGMENT.min(offset % SEGMENT + length)]);
-        }
-    }
-
-    fn stream_out(&mut self) {
+    fn add_segment(&mut self) {
         if self.spare.is_empty() {
             let size = if self.segments.len() * SEGMENT < HUGE_PAGE { SEGMENT } else { HUGE_PAGE };
-            self.spare.extend(Pages::new(size).into_chunks(SEGMENT));
+            self.spare.extend(Pages::new(size).into_chunks(SEGMENT).rev());
         }
-        let mut segment = self.spare.pop().expect("it has just made sure of one");
-        streaming(|streamer| streamer.copy(&mut segment, &self.latest));
-        self.segments.push_back((segment, self.latest.len()));
-        self.latest.clear();
+        self.segments.extend(self.spare.pop().map(|segment| (segment, 0)));
     }
+}
+
+/// Starts to load so many bytes, from an offset that counts from the first of two segments.
+fn load([first, second]: [Option<&Chunk>; 2], offset: usize, length: usize) {
+    let end = offset + length;
+    first.inspect(|it| prefetch(&it[offset.min(SEGMENT)..end.min(SEGMENT)]));
+    second.inspect(|it| prefetch(&it[offset.saturating_sub(SEGMENT)..end.saturating_sub(SEGMENT)]));
 }
 
 fn room_for(len: usize) -> usize {
