@@ -8,7 +8,7 @@ pub use crate::disk_speed::{PROBE, WORTH_PROBING, speed_of};
 pub use crate::file_sink::record::slot;
 pub use crate::proof::RUN as READ_BACK_RUN;
 pub use crate::scratch::format::{Format, MAX_STORED_ROW};
-pub use crate::scratch::policy::{DECODE_RUN, DECODER, WritePolicy};
+pub use crate::scratch::policy::{DECODE_RUN, DECODER, Run, WritePolicy};
 pub use crate::scratch::region_file::RESERVATION;
 pub use crate::scratch::regions::WRITERS_LEAD;
 pub use crate::scratch::scan::PIECE;

@@ -48,14 +48,14 @@ pub fn write_rate(folder: &Path) -> Option<u64> {
     let mut bytes = Pages::new(PROBE);
     // Some disks compress.
     rand::fill(&mut bytes[..]);
-    let probe = |offset| {
+    let probe = || {
         let began = Instant::now();
-        file.write_all_at(&bytes, offset).and_then(|()| file.sync_data()).ok()?;
+        file.write_all_at(&bytes, 0).and_then(|()| file.sync_data()).ok()?;
         Some((PROBE as f64 / began.elapsed().as_secs_f64()) as u64)
     };
-    match probe(0)? {
-        // It may only have been asleep, or busy.
-        slow @ ..SLOW_DISK => probe(PROBE as u64).max(Some(slow)),
+    match probe()? {
+        // It may only have been asleep, or busy. In the same place, the sync needs none of a journal's seeks either.
+        slow @ ..SLOW_DISK => probe().max(Some(slow)),
         fast => Some(fast),
     }
 }

@@ -8,7 +8,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use tidecast_console::access_pattern as real;
-use tidecast_fabric::{DriveCounters, DriveSpec, ScaledDrive};
+use tidecast_fabric::{Access, Drive, DriveCounters, DriveSpec, ScaledDrive};
 use tidecast_wire::code::{Coding, Generation, ROW_BYTES};
 use tidecast_wire::ids::BlockIndex;
 use tidecast_wire::layout::{BLOCK_LOG2, Layout, MAX_OBJECT_BYTES};
@@ -258,11 +258,11 @@ impl Files {
     }
 }
 
+/// The second timing, which writes over the first, and so needs no journal.
 fn probe(spec: DriveSpec) -> u64 {
-    let mut volume = Volume::new(spec);
-    let file = volume.create(PREALLOCATION);
-    let written = volume.write_direct(Duration::ZERO, file, 0..real::PROBE as u64);
-    (real::PROBE as f64 / volume.sync(written, file).as_secs_f64()) as u64
+    let (mut drive, write) = (Drive::new(spec), Access::Write { at: 0, len: real::PROBE as u64 });
+    drive.serve(write);
+    (real::PROBE as f64 / (drive.serve(write) + drive.serve(Access::Flush)).as_secs_f64()) as u64
 }
 
 /// The real things that the `nth` of `scaled` things stands for.

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use tidecast_console::access_pattern::{self as real, Format, WritePolicy};
+use tidecast_console::access_pattern::{self as real, Format, Run, WritePolicy};
 use tidecast_wire::code::{Coding, Generation};
 use tidecast_wire::layout::Layout;
 use tidecast_wire::pool::CHUNK;
@@ -14,6 +14,7 @@ pub(crate) struct Rows {
     file: FileId,
     format: Format,
     policy: WritePolicy,
+    run: Run,
     fits_cache: bool,
     regions: Vec<Region>,
     /// The generations that have rows in memory, and since when, oldest first. An entry is stale if its region has another time.
@@ -54,6 +55,7 @@ impl Rows {
             file: volume.create(real::RESERVATION),
             format: Format::new(layout),
             policy,
+            run: Run::default(),
             fits_cache: layout.length() <= MEMORY / 2,
             regions: vec![Region::default(); generations],
             buffered: VecDeque::new(),
@@ -81,9 +83,9 @@ impl Rows {
         generation: Generation,
         bytes: u64,
     ) -> Duration {
-        let Region { len, written, since, .. } = self.regions[generation as usize];
-        let held = (len - written) as usize;
-        let since = since.filter(|_| !self.policy.renews(held, held + bytes as usize));
+        let Region { len, since, .. } = self.regions[generation as usize];
+        let is_renewed = self.run.renews(generation, bytes as usize) && self.policy.is_slow;
+        let since = since.filter(|_| !is_renewed);
         if since.is_none() {
             self.buffered.push_back((generation, now));
         }

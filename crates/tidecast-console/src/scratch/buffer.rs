@@ -47,7 +47,8 @@ impl Buffer {
                     if room.is_empty() {
                         room = chunks.next().expect("it has taken enough");
                     }
-                    let piece = bytes.split_off(..bytes.len().min(room.len())).expect("it has so many");
+                    let piece =
+                        bytes.split_off(..bytes.len().min(room.len())).expect("it has so many");
                     streamer.copy(room.split_off_mut(..piece.len()).expect("they fit"), piece);
                 }
             }

@@ -8,6 +8,7 @@ use std::time::Duration;
 use tidecast_wire::code::{MAX_ROWS, ROW_BYTES};
 use tidecast_wire::pool::CHUNK;
 
+use crate::Generation;
 use crate::disk_speed::SLOW_DISK;
 
 /// The bytes of the largest generation.
@@ -25,6 +26,8 @@ const SLOW_ROWS: usize = GENERATION + (8 << 20);
 pub const DECODE_RUN: Duration = Duration::from_secs(1);
 /// A larger write gains a fast disk nothing, and costs a slow one less than half of its time in seeks.
 const LARGE_WRITE: usize = 1 << 20;
+/// Only a sweep brings so many bytes of one generation in a row.
+const SWEPT_RUN: usize = 2 << 20;
 /// Rows are written after this long, where that is cheap, so that a power cut costs only seconds.
 const PATIENCE: Duration = Duration::from_secs(3);
 
@@ -71,12 +74,6 @@ impl WritePolicy {
         self.extra_memory == 0 && age >= PATIENCE && (!self.is_slow || bytes >= LARGE_WRITE)
     }
 
-    /// Whether a buffer that has grown so counts as new. Otherwise one stray row from long ago would make the
-    /// generation that a sweep is bringing overdue, and the first to be written when memory is short.
-    pub fn renews(&self, bytes_before: usize, bytes: usize) -> bool {
-        self.is_slow && bytes_before < LARGE_WRITE && bytes >= LARGE_WRITE
-    }
-
     /// Whether the disk is to begin on a write at once. Left in the page cache until the next sync, the rows of a
     /// generation that a sweep did not complete would hold up the decode of the next.
     pub fn is_hurried(&self, bytes: usize) -> bool {
@@ -91,5 +88,23 @@ impl WritePolicy {
     /// Whether to sync so many bytes in so many regions. Until then, the page cache merges a slow disk's writes.
     pub fn is_worth_syncing(&self, bytes: u64, regions: usize) -> bool {
         !self.is_slow || bytes >= (LARGE_WRITE * regions) as u64
+    }
+}
+
+/// The rows of one generation that have come last, with none of another among them.
+#[doc(hidden)]
+#[derive(Clone, Copy, Default)]
+pub struct Run {
+    generation: Generation,
+    bytes: usize,
+}
+
+impl Run {
+    /// Adds a row, and returns whether its generation's buffer now counts as new. Otherwise earlier rows would make
+    /// the generation that a sweep is bringing overdue, and the first to be written when memory is short.
+    pub fn renews(&mut self, generation: Generation, bytes: usize) -> bool {
+        let before = if self.generation == generation { self.bytes } else { 0 };
+        *self = Self { generation, bytes: (before + bytes) % SWEPT_RUN };
+        before + bytes >= SWEPT_RUN
     }
 }

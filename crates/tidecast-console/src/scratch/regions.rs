@@ -9,7 +9,7 @@ use tidecast_wire::pool::{CHUNK, Pool};
 
 use super::buffer::Buffer;
 use super::format::{MAX_STORED_ROW, Tally};
-use super::policy::{DECODE_RUN, DECODER, WritePolicy};
+use super::policy::{DECODE_RUN, DECODER, Run, WritePolicy};
 use crate::page_cache::PAGE;
 use crate::{Generation, ReceivedRow};
 
@@ -30,6 +30,7 @@ pub struct Regions {
     /// Whether the decoder is taking its memory.
     pub is_loading: bool,
     pub policy: WritePolicy,
+    run: Run,
     /// When the last decode began.
     pub decoded: Option<Instant>,
     /// The bytes that no finished sync has covered, and when the one that is running began.
@@ -112,14 +113,15 @@ impl Regions {
 
     pub fn append(&mut self, header: &[u8], row: &ReceivedRow) {
         let region = &mut self.regions[row.generation as usize];
-        let (bytes_before, memory_before) = (region.buffer.len(), region.buffer.memory());
+        let memory_before = region.buffer.memory();
+        let is_renewed = self.run.renews(row.generation, row.bytes.len()) && self.policy.is_slow;
         region.buffer.append(&self.pool, [&mem::take(&mut region.last_page), header, &row.bytes]);
         self.buffered += region.buffer.memory() - memory_before;
         region.tally.bytes += (header.len() + row.bytes.len()) as u32;
         region.tally.count(row);
         let urgency = match region.urgency {
             _ if self.policy.is_full(region.buffer.len()) => Urgency::Full,
-            Some(urgency) if !self.policy.renews(bytes_before, region.buffer.len()) => urgency,
+            Some(urgency) if !is_renewed => urgency,
             _ => Urgency::Since(Instant::now()),
         };
         self.set_urgency(row.generation, Some(urgency));

@@ -31,6 +31,8 @@ pub(crate) struct Outlook {
     pub generation_bytes: f64,
     /// What a change of channel costs.
     pub change: Duration,
+    /// Whether the whole title's rows can be written in pieces as large as a part's.
+    pub is_whole_in_runs: bool,
 }
 
 pub(crate) struct Prospect {

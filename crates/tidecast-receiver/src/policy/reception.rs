@@ -12,7 +12,7 @@ const SAMPLES: [usize; 2] = [600, 60];
 const DIP: usize = 12;
 /// A sample that lost more than this saw an overflow or a cut, which no margin covers.
 const MOST_LOSS: f64 = 0.2;
-/// Wi-Fi loses about this share of packets, in spells of so many seconds. A line starts with one such sample.
+/// Wi-Fi loses about this share of packets, in spells of so many seconds.
 const WIFI: (f64, f64) = (0.025, 0.02);
 /// A margin covers so many standard deviations of a dwell's loss, and this share for layers that don't fill the line.
 const MARGIN: (f64, f64) = (3.0, 0.01);
@@ -67,7 +67,10 @@ impl Reception {
 
     /// The share of packets that arrive.
     pub fn mean_share(&self) -> f64 {
-        1.0 - (WIFI.0 + self.losses.iter().sum::<f64>()) / (1 + self.losses.len()) as f64
+        let seconds = self.losses.len() as f64 * SAMPLE.as_secs_f64();
+        // The chance that Wi-Fi has shown none of its spells yet.
+        let unseen = (-seconds * WIFI.0 / WIFI.1).exp();
+        1.0 - unseen * WIFI.0 - self.losses.iter().sum::<f64>() / self.losses.len().max(1) as f64
     }
 
     /// The share that arrives in nearly every span of so many seconds.

@@ -88,7 +88,12 @@ impl Outlook {
                 let extra = if Some(it.index) == current { level / 50 } else { 0 };
                 it.need.most_rows + extra > level && self.share_above(it, nearly) > USEFUL_SHARE
             };
-            self.in_turn_from(current, aboard).find(is_unprepared).map(|it| it.index)
+            let whole = Some(&self.whole).filter(|it| self.is_whole_in_runs && it.rate > 0.0);
+            whole
+                .into_iter()
+                .chain(self.in_turn_from(current, aboard))
+                .find(is_unprepared)
+                .map(|it| it.index)
         };
         let to_wait_on = || {
             let favour = |it: &Prospect| if Some(it.index) == current { 1.5 } else { 1.0 };
@@ -103,7 +108,7 @@ impl Outlook {
         };
         let begins_run = |it: &SweepProspect| completes(it, 0) && !completes(it, 1);
         // Its first ride waits until it could be the only one.
-        let has_ridden = self.whole.need.needy < self.needs.len();
+        let has_ridden = self.has_ridden();
         to_top_up()
             .or_else(|| board(&|it| if has_ridden { begins_run(it) } else { completes_all(it) }))
             .or_else(to_prepare)
@@ -143,8 +148,14 @@ impl Outlook {
             Vec::from_iter(gainful.map(|(it, sweep)| (it.seconds + it.at_risk, sweep)));
         sweeps.sort_by(|a, b| a.0.total_cmp(&b.0));
         let lap = |sweep: &SweepProspect| sweep.dwell * self.needs.len() as f64;
-        let is_near = |seconds: f64| seconds <= sweeps[0].0 + TOLERANCE * lap(sweeps[0].1);
+        // A first ride can begin anywhere, so it never waits.
+        let tolerance = if self.has_ridden() { TOLERANCE } else { 0.0 };
+        let is_near = |seconds: f64| seconds <= sweeps[0].0 + tolerance * lap(sweeps[0].1);
         sweeps.iter().filter(|it| is_near(it.0)).map(|it| it.1).collect()
+    }
+
+    fn has_ridden(&self) -> bool {
+        self.whole.need.needy < self.needs.len()
     }
 
     /// The open parts, from the one that the console is in, or else the whole title's channel.
@@ -217,6 +228,7 @@ mod tests {
             decode_seconds: 0.0,
             generation_bytes: f64::from(ROWS) * row as f64,
             change: Duration::ZERO,
+            is_whole_in_runs: false,
         }
     }
 

@@ -189,7 +189,18 @@ impl Transfer {
         let needs = if has_use { self.ledger.needs_from_channels() } else { Vec::new() };
         let (generation_bytes, decode_seconds) =
             (self.generation_bytes(), self.choice.decodes.mean_seconds);
-        Outlook { whole, parts, sweeps, needs, disk, decode_seconds, generation_bytes, change }
+        let is_whole_in_runs = self.membership.plan().gathers_rows_in_runs();
+        Outlook {
+            whole,
+            parts,
+            sweeps,
+            needs,
+            disk,
+            decode_seconds,
+            generation_bytes,
+            change,
+            is_whole_in_runs,
+        }
     }
 
     /// The rate from which a relay would be sooner than channels, if line and disk could take that.

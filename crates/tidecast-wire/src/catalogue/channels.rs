@@ -58,6 +58,12 @@ impl Plan {
         plan
     }
 
+    /// Whether a console can write the first channel's rows in long runs: they come so, or its memory gathers them.
+    pub fn gathers_rows_in_runs(&self) -> bool {
+        self.short_dwell.is_some()
+            || self.channels.first().is_some_and(|it| it.end < SHORT_DWELL_FROM)
+    }
+
     /// Adds parts that end at these percentages of the generations.
     pub(super) fn add_parts(&mut self, ends: &[Generation]) {
         let (all, mut start) = (self.channels[0].end, 0);
