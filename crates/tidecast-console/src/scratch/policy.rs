@@ -74,10 +74,10 @@ impl WritePolicy {
         self.extra_memory == 0 && age >= PATIENCE && (!self.is_slow || bytes >= LARGE_WRITE)
     }
 
-    /// Whether the disk is to begin on a write at once. Left in the page cache until the next sync, the rows of a
-    /// generation that a sweep did not complete would hold up the decode of the next.
+    /// Whether the disk is to begin on a write at once. A large one gains nothing by merging in the page cache, and
+    /// would make the next sync so long that it holds up a decode, or the download.
     pub fn is_hurried(&self, bytes: usize) -> bool {
-        self.is_slow && bytes >= GENERATION / 4
+        self.is_slow && bytes >= LARGE_WRITE
     }
 
     /// So many bytes that are written and not synced hold the download up. They are 2% of its title.
