@@ -9,7 +9,7 @@ from blake3 import blake3
 
 from .coding import ROW_BYTES, Generation, generations_of
 from .findings import Findings
-from .frames import COLUMNS, SYMBOL_BYTES, SYMBOL_OVERHEAD, Layer, Sweep, parse
+from .frames import COLUMNS, SYMBOL_BYTES, SYMBOL_OVERHEAD, Cover, Layer, ShortDwell, Sweep, parse
 from .keys import Opened
 from .tesla import Chains
 
@@ -19,6 +19,7 @@ SAMPLE = 60
 PART_BOUNDS = [(0, 20, 48, 72, 90, 100), (0, 85, 100)]
 FIRST_SWEEP = 6
 SWEEP_MBITS = [290, 210, 480, 290, 210, 290, 480, 290, 210, 290]
+SHORT_DWELL_FROM, SHORT_DWELL_MS, MOST_LAYERS = 150, 20, 16
 # Rates count an IPv4 header.
 IPV6_EXTRA = 20
 CRC_BITS, CRC_MASK = 32, 0xFFFF_FFFF
@@ -46,11 +47,12 @@ class Published:
             self._coded[generation] = Generation([row_crcs(source) for source in self._rows[generation]])
         return self._coded[generation].row(row) >> column * CRC_BITS & CRC_MASK
 
-    def covers(self, channel_index: int) -> list[range | Sweep]:
+    def covers(self, channel_index: int) -> list[Cover]:
         """What a channel could cover. The capture does not show how many channels its title has."""
         count = len(self.generations)
         if channel_index == 0:
-            return [self.generations]
+            dwelling = range(1, MOST_LAYERS + 1) if count >= SHORT_DWELL_FROM else ()
+            return [self.generations, *(ShortDwell(count, layers, SHORT_DWELL_MS) for layers in dwelling)]
         if (nth := channel_index - FIRST_SWEEP) >= 0:
             rows = len(self._rows[0])
             bits = (rows + 8 + rows // 600) * COLUMNS * (SYMBOL_BYTES + SYMBOL_OVERHEAD - IPV6_EXTRA) * 8
@@ -106,6 +108,8 @@ class Contents:
         published = list(map(Published, objects))
         for channel, packets in self._channels.items():
             sample = list(islice(packets, 0, None, len(packets) // SAMPLE + 1))
+            # Only a packet of each layer shows which of them dwell.
+            sample += {sent[0]: sent for sent in packets}.values()
             choices = [(it, span) for it in published for span in it.covers(packets[0][0].channel_index)]
             misfits = [sum(1 for _ in wrong(sample, *choice)) for choice in choices]
             if not misfits or min(misfits) > len(sample) / 2:
@@ -116,5 +120,5 @@ class Contents:
         self._findings.note(f"recomputed {sum(map(len, self._channels.values()))} coded symbols")
 
 
-def wrong(packets: list[Sent], published: Published, cover: range | Sweep) -> Iterator[Sent]:
+def wrong(packets: list[Sent], published: Published, cover: Cover) -> Iterator[Sent]:
     return (sent for sent in packets if sent[2] != published.crc(*sent[0].place(sent[1], cover)))

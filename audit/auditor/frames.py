@@ -14,6 +14,7 @@ COLUMNS = -(-(ROW_BYTES + CHAIN_KEY_BYTES) // (MTU - SYMBOL_OVERHEAD))
 SYMBOL_BYTES = -(-(ROW_BYTES + CHAIN_KEY_BYTES) // COLUMNS)
 EPOCH_S, INTERVALS = 10.0, 200
 LANES = 64
+GOLDEN_RATIO = 0x9E37_79B9
 
 
 class Sweep(NamedTuple):
@@ -22,6 +23,24 @@ class Sweep(NamedTuple):
     generations: int
     first: int
     dwell_ms: int
+
+
+class ShortDwell(NamedTuple):
+    """A first channel whose lowest `layers` stay on each generation for a moment."""
+
+    generations: int
+    layers: int
+    dwell_ms: int
+
+    def generation(self, slot: int, packets: int) -> int:
+        row, lap_length = COLUMNS * int(1000 * EPOCH_S), self.generations * self.dwell_ms * packets
+        lap = slot * row // lap_length
+        start, end = (-(-it * lap_length // row) for it in (lap, lap + 1))
+        shift = lap * GOLDEN_RATIO % 2**32 * self.generations // 2**32
+        return ((slot - start) * self.generations + shift) // (end - start)
+
+
+Cover = range | Sweep | ShortDwell
 
 
 class Layer(NamedTuple):
@@ -54,14 +73,18 @@ class Layer(NamedTuple):
         sequence, index = divmod(number, self.packets)
         return sequence * INTERVALS + (2 * index + 1) * INTERVALS // (2 * self.packets)
 
-    def place(self, number: int, cover: range | Sweep) -> tuple[int, int, int]:
-        """The generation, row and column that a packet carries, on a sweep or a channel of these generations."""
+    def place(self, number: int, cover: Cover) -> tuple[int, int, int]:
+        """The generation, row and column that a packet carries, on a channel that covers its generations so."""
         slot, column = divmod(number, COLUMNS)
         if isinstance(cover, Sweep):
             dwells = slot * COLUMNS * int(1000 * EPOCH_S) // self.packets // cover.dwell_ms
             turn, generation = slot, (cover.first + dwells) % cover.generations
-        else:
+        elif isinstance(cover, range):
             turn, generation = slot // len(cover), cover[slot % len(cover)]
+        elif self.layer_index < cover.layers:
+            turn, generation = slot, cover.generation(slot, self.packets)
+        else:
+            turn, generation = divmod(slot, cover.generations)
         bank, lane = divmod(self.id[7], LANES)
         return generation, FIRST_CODED_ROW + turn * LANES + (bank << 60) + lane, column
 
