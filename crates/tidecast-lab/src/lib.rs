@@ -15,6 +15,7 @@ mod exchange;
 mod fabric;
 mod hosts;
 mod log;
+mod mirror;
 mod objects;
 mod operator;
 mod play;

@@ -47,7 +47,8 @@ pub use relay_config::{RelayConfig, RelayIdentity};
 pub use revocations::{ForeignList, Revocations};
 pub use role::{Role, edge_server_name, role_of};
 pub use tidecast_profile::{
-    Authority, ConsoleProfile, EdgeAddress, FLEET_SERVER_NAME, Network, Version, decode_text, units,
+    Authority, ConsoleProfile, EdgeAddress, FLEET_SERVER_NAME, Network, Outage, Version,
+    decode_text, units,
 };
 pub use tls::KeyAndCertificate;
 pub use token::{DEFAULT_AUDIENCE, TokenError, TokenIssuer, algorithm, verify_token};

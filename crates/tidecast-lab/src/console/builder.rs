@@ -125,7 +125,7 @@ impl RecordBuilder {
             LogEntry::WrongBytes(bytes) => record.wrong_bytes += bytes,
             LogEntry::BadRows(rows) => record.bad_rows += rows,
             LogEntry::WaitedToDecode(time) => self.decode_wait += time,
-            LogEntry::DiskProgress => monitor.end_silence(at),
+            LogEntry::DiskProgress | LogEntry::FromMirror => monitor.end_silence(at),
             LogEntry::Refused { retry_after } => monitor.refused(at, retry_after),
             LogEntry::Connected(edge) => record.connections.push((at.as_secs_f32(), edge)),
             LogEntry::Joined(join) => {

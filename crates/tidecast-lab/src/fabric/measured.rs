@@ -71,6 +71,8 @@ impl Measured {
             relay.fill_multicast_bytes += line.multicast_bytes;
             relay.fill_unicast_bytes += line.unicast_bytes;
         }
+        // The last of them may be a mirror.
+        records.remove(&scenario.relays.len());
         record.relays.extend(records.into_values());
         record.fabric_packets = counters.health.packets;
         record.unplanned_drops = counters.health.unplanned_drops;

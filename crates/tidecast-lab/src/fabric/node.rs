@@ -61,6 +61,7 @@ pub(crate) fn main(file: &Path) -> Result<(), Error> {
     };
     let taps: Vec<_> = taps.into_iter().map(start_tap).collect();
 
+    crate::mirror::start(&scenario, node.fabric(), setup.host).to("start the mirror")?;
     let crowd = SummaryCrowd::new(
         &node,
         &scenario,

@@ -30,6 +30,11 @@ pub(crate) fn lay_out(scenario: &Scenario, population: &Population, hosts: &Host
         true => Line { rate_bps: PROMPT_BPS, ..line },
         false => line,
     });
+    // To the fabric, a mirror is one more relay, below the first link.
+    let mirror =
+        Line { link: 0, kind: scenario.crowds.len() as u32, rate_bps: scenario.links[0].rate_bps };
+    let mirror = crate::mirror::server_of(scenario).map(|_| mirror);
+    let (relays, more) = (Vec::from_iter(relays.chain(mirror)).into_iter(), more.chain(mirror));
     let port = LineKind { delay: Duration::ZERO, max_groups: usize::MAX, ..LineKind::default() };
     let kinds = scenario.crowds.iter().map(|crowd| crowd.line_kind.clone());
     let summarised = scenario.crowds.iter().enumerate().map(|(index, crowd)| {

@@ -42,6 +42,8 @@ pub struct Crowd {
     pub housemates: bool,
     /// Whether multicast ends at its homes' routers, which have repeaters.
     pub repeater: bool,
+    /// Whether its consoles load their links with a mirror's traffic in an outage.
+    pub mirror: bool,
     /// Its consoles' drives. Without them, storage takes no time.
     pub disk: Option<ConsoleDisk>,
 }

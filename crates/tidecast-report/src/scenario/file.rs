@@ -125,6 +125,8 @@ pub(super) struct CrowdTable {
     pub housemates: bool,
     #[serde(default)]
     pub repeater: bool,
+    #[serde(default)]
+    pub mirror: bool,
     pub disk: Option<ConsoleDisk>,
 }
 

@@ -275,6 +275,7 @@ fn crowd(table: &CrowdTable, names: &Names<'_>, objects: &[Object]) -> Result<Cr
         "summary consoles take only `delay`, `loss`, `burst`, `multicast`, `bucket`, `buffer`, Wi-Fi \
          with no `basic_rate` and the settings of joins and leaves: put other homes in a crowd without `whole` or `light`",
     )?;
+    ensure(!table.mirror || whole + light == 0, "with `mirror`, `whole` and `light` must be 0")?;
     ensure(table.time_left.is_none_or(|span| !span.0.is_zero()), "`time_left` must be above 0")?;
     let under = names.copies(&table.under)?;
     ensure(
@@ -297,6 +298,7 @@ fn crowd(table: &CrowdTable, names: &Names<'_>, objects: &[Object]) -> Result<Cr
         line_kind: line_kind(table)?,
         housemates: table.housemates,
         repeater: table.repeater,
+        mirror: table.mirror,
         disk: table.disk,
     })
 }

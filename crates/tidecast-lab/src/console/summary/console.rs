@@ -14,6 +14,7 @@ use tidecast_wire::code::{Coding, Generation, MAX_COLUMNS, ROW_BYTES};
 use tidecast_wire::time::Time;
 
 use super::eavesdropper::Eavesdropper;
+use super::mirror_use::{self, MirrorUse, Step};
 use crate::console::builder::RecordBuilder;
 use crate::console::event_log::LogEntry;
 use crate::console::{EAVESDROPPING, TOKEN_LIFE};
@@ -55,6 +56,7 @@ pub(super) struct SummaryConsole {
     /// Generations that are being decoded, each with when it will have been.
     decodes: VecDeque<(Time, Generation)>,
     eavesdropper: Eavesdropper,
+    mirror: Option<Box<MirrorUse>>,
 }
 
 impl SummaryConsole {
@@ -77,10 +79,17 @@ impl SummaryConsole {
             builder = builder.watching(RecoveryWatch::new(&setup.scenario, console.line_bps));
         }
         builder.add(zero + console.arrives, LogEntry::Started);
+        let mut client = Client::new(now, config);
+        let has_mirror = setup.scenario.crowds[console.crowd].mirror;
+        let mirror = has_mirror.then(|| crate::mirror::address_of(&setup.scenario)).flatten();
+        if has_mirror {
+            client.keep_allowance();
+        }
         Self {
+            mirror: mirror.map(|address| MirrorUse::new(address, console.line_bps).into()),
             builder,
             place,
-            client: Client::new(now, config),
+            client,
             light: (console.kind == ConsoleKind::Light).then(|| Light {
                 line_bps: console.line_bps,
                 has_multicast: setup.scenario.crowds[console.crowd].line_kind.multicast,
@@ -124,6 +133,9 @@ impl SummaryConsole {
             while let Some((_, generation)) = self.decodes.pop_front_if(|next| next.0 <= now) {
                 self.client.decoded(now, generation, Decoded::Proven);
             }
+            if self.use_mirror(now, lines, &mut buffers.datagrams) {
+                return self.mirror.as_ref()?.deadline(now);
+            }
             self.client.handle_timeout(now);
             while let Some(output) = self.client.poll_output() {
                 self.obey(now, output, lines);
@@ -144,12 +156,32 @@ impl SummaryConsole {
         if decoded.is_none() {
             self.decodes.shrink_to_fit();
         }
-        let due = [decoded, lines.next_due(self.place, now)].into_iter().flatten();
+        let mirror = self.mirror.as_ref().and_then(|it| it.deadline(now));
+        let due = [decoded, mirror, lines.next_due(self.place, now)].into_iter().flatten();
         let own = match self.light {
             Some(_) => self.client.poll_light(now),
             None => self.client.poll_summary(now),
         };
         Some(due.fold(own, Time::min))
+    }
+
+    /// Returns whether it leaves the fleet alone for now.
+    fn use_mirror(&mut self, now: Time, lines: &mut SummaryLines, buffer: &mut Vec<u8>) -> bool {
+        let Some(mirror) = self.mirror.as_mut().filter(|_| !self.has_returned) else {
+            return false;
+        };
+        let Step { is_away, must_hang_up, requests } = mirror.run(now);
+        (0..requests)
+            .for_each(|_| lines.send(self.place, now, mirror.address, &[mirror_use::PACKETS]));
+        if must_hang_up {
+            self.client.abandon(now);
+            self.client.hang_up();
+            while let Some(output) = self.client.poll_output() {
+                self.obey(now, output, lines);
+            }
+            self.transmit(now, lines, buffer);
+        }
+        is_away
     }
 
     fn has_ended(&self) -> bool {
@@ -169,6 +201,11 @@ impl SummaryConsole {
         summary.witness.clear();
         summary.unknown_from = None;
         lines.receive(self.place, now, |arrived| match arrived {
+            Arrived::Unicast(at, from, _)
+                if self.mirror.as_ref().is_some_and(|it| it.address == from) =>
+            {
+                self.builder.add(at, LogEntry::FromMirror)
+            }
             Arrived::Unicast(at, from, datagram) => self.client.handle_unicast(at, from, datagram),
             Arrived::Slice {
                 count: PacketCount { during, received, lost },
@@ -195,6 +232,9 @@ impl SummaryConsole {
     }
 
     fn obey(&mut self, now: Time, output: Output, lines: &mut SummaryLines) {
+        if let (Some(mirror), Output::Event(event)) = (&mut self.mirror, &output) {
+            mirror.hear(now, event);
+        }
         match output {
             Output::Join(group, sources) => {
                 lines.set_sources(self.place, now, group.ip(), Some(&sources))

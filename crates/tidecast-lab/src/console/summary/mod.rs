@@ -5,6 +5,7 @@
 
 mod console;
 mod eavesdropper;
+mod mirror_use;
 mod runner;
 
 use std::ops::Range;
