@@ -109,9 +109,9 @@ impl Fallback {
                 self.given = Some(Given { allowance, earlier_bps, at: now });
                 (self.bar, self.state) = (None, State::Served);
             }
-            Event::Refused { reason, .. } => {
-                self.refused(now, reason.unwrap_or(Refusal::Overloaded))
-            }
+            Event::Refused { reason: Some(reason), .. } => self.refused(now, reason),
+            // Both a full edge and one with no majority refuse a crowd's handshakes so. The probe that follows says which.
+            Event::Refused { reason: None, .. } => {}
             Event::Waiting(NoAnswer { .. } | NoAddress | NoRoute | SendsRefused(_)) => {
                 self.note_outage(now)
             }
@@ -125,7 +125,8 @@ impl Fallback {
 
     /// Takes in a refusal that an earlier run or another download was given, and that no edge has since lifted.
     pub fn recall(&mut self, reason: Refusal) {
-        self.bar = Some(reason);
+        // A full fleet is the least of reasons, and hides no other.
+        self.bar = self.bar.filter(|_| reason == Refusal::Overloaded).or(Some(reason));
         self.note_life();
     }
 

@@ -57,6 +57,16 @@ fn silence_or_no_majority_leads_to_the_mirror_after_the_wait_and_at_the_rate_tha
 }
 
 #[test]
+fn a_handshake_that_is_refused_with_no_reason_leaves_the_verdict_to_the_next_probe() {
+    let bare = || Event::Refused { reason: None, retry_after: None };
+    let turns = |next| Console::new(1).hears(&[bare(), next], 600).is_some();
+    assert_eq!(
+        [refusal(Refusal::NoQuorum), refusal(Refusal::Overloaded), bare()].map(turns),
+        [true, false, false]
+    );
+}
+
+#[test]
 fn an_outsider_turns_at_once() {
     assert_eq!(Console::new(1).hears(&[refusal(Refusal::Outsider)], 1), Some((0, Way::Outsider)));
 }
@@ -71,9 +81,8 @@ fn no_other_refusal_leads_there_however_long_it_lasts() {
 #[test]
 fn a_final_refusal_or_a_full_fleet_stands_through_an_outage_until_an_edge_serves() {
     use Refusal::*;
-    let too_busy_to_say = Event::Refused { reason: None, retry_after: None };
     let barring = [Revoked, Withdrawn, NotReleased, UnknownTitle, NotEntitled, Overloaded];
-    for event in barring.map(refusal).into_iter().chain([too_busy_to_say]) {
+    for event in barring.map(refusal) {
         // The last bytes may be counted after the refusal that ended them.
         let late = Event::Progress(Progress::default());
         let mut console = Console::after(&[allowance(7), event, late]);

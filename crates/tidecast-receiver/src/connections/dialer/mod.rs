@@ -130,6 +130,8 @@ struct Search {
     invited: Option<Time>,
     /// The last edge to say so.
     last_open: Option<SocketAddr>,
+    /// When any last said that it takes consoles.
+    welcomed: Option<Time>,
     last_answer: Option<Time>,
     began_pressed: bool,
     is_pressed: bool,
@@ -212,6 +214,7 @@ impl Dialer {
             asks_from: start,
             invited: None,
             last_open: None,
+            welcomed: None,
             last_answer: None,
             began_pressed: false,
             is_pressed: false,
@@ -392,6 +395,7 @@ impl Dialer {
             search.rest_until(turn);
             return Some(turn - now);
         }
+        search.welcomed = Some(now);
         let overloaded = availability == Availability::Congested;
         // If it was the path that failed, the old connection answers first, and saves a handshake.
         let grace = match search.need {
@@ -526,9 +530,10 @@ impl Dialer {
         }
         let foreign =
             self.edges.iter().filter(|it| it.rejected.is_some() || it.has_bad_tunnel).count();
+        let is_welcome = search.welcomed.is_some_and(|at| now - at < LONGEST_SILENCE);
         Some(if self.edges.is_empty() {
             Wait::NoAddress
-        } else if search.last_answer.is_some() && search.handshakes > 1 && !self.is_queueing {
+        } else if is_welcome && search.handshakes > 1 && !self.is_queueing {
             Wait::NoHandshake
         } else {
             Wait::NoAnswer { foreign }

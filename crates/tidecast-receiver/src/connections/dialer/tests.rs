@@ -336,3 +336,26 @@ fn on_a_lossy_line_the_edge_that_last_answered_gets_half_of_the_probes() {
     assert!(probes.iter().filter(|it| **it == address(7)).count() >= 24);
     assert!((0..24).all(|edge| probes.contains(&address(edge))));
 }
+
+#[test]
+fn only_an_edge_that_has_lately_said_it_is_open_makes_handshakes_the_trouble() {
+    let finding_after = |said: Availability, says_until: u64| {
+        let mut dialer = Dialer::new(&Vec::from_iter((0..24).map(address)), 1);
+        let mut now = Time::default();
+        while now.0.as_secs() < 60 {
+            dialer.set_need(now, Some(Need::Connection));
+            match dialer.dial(now, Pace::Steady) {
+                Some(Call::Probe(edge)) if edge.port() == 0 && now.0.as_secs() < says_until => {
+                    dialer.answered(now, edge, said);
+                }
+                Some(_) => {}
+                None => now = dialer.deadline().unwrap(),
+            }
+        }
+        dialer.finding(now + STALL)
+    };
+    let silence = Some(Wait::NoAnswer { foreign: 0 });
+    assert_eq!(finding_after(Availability::Open, 60), Some(Wait::NoHandshake));
+    assert_eq!(finding_after(Availability::Open, 30), silence);
+    assert_eq!(finding_after(Availability::NoQuorum, 60), silence);
+}
