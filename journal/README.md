@@ -41,6 +41,7 @@ it is. Commit 400fe04 is version 0.1.0. The carousel is whole for the last time 
 | [A build states its product](a-build-states-its-product.md) | How does a console know which game a folder holds? |
 | [Unpacking as it arrives](unpacking-as-it-arrives.md) | How does a folder install as fast as one file? |
 | [A mirror](a-mirror.md) | How does a player with no fleet install from any CDN, and keep that progress at a fleet? |
+| [Providers and outages](providers-and-outages.md) | How does a launcher find its provider, and use a mirror in an outage without a flood? |
 | [One transaction for a folder](one-transaction-for-a-folder.md) | How does an update lose no file of the player's? |
 | [Updating in place](updating-in-place.md) | How does an update survive a power cut, with no room for a second copy? |
 | [Branches, preloads and studios](branches-and-studios.md) | How little must the fleet learn, for a studio to run its own releases? |
