@@ -10,6 +10,13 @@ One machine holds about a hundredth of that crowd. With 10,000 consoles it showe
 2. **Where does the time go when five million consoles are on 24 edges and a site is lost?** Nothing smaller has that many handshakes at once, or that much talk between edges.
 3. The first eighth collapsed, partly as its hosts of edges also carried 2 Gbit/s of channels each. **Do the new passes and queue hold that crowd, with a quarter of those channels?** The same ten machines tell that, before the whole is paid for.
 
+After that run, [the lab](lab-for-five-million.md), [admission](spare-time.md) and [the dealing of titles](whole-titles.md) were rebuilt. These questions come before the whole is run again.
+
+4. **Do twins agree when the way between their hosts loses packets and a host freezes, and what does that way cost a sender's host?** Loopback has no tunnels. Three hosts, for edges, whole consoles and summaries, are the fewest that can tell.
+5. **Can one edge on six cores hold 208,000 consoles, and then admit 104,000 at once?** That takes 30 GB and about 20 quiet cores, so it needs one machine of 32.
+6. **Does an eighth of the new scenario keep every promise through the lost site, in a valid run?** Only hosts of eight cores show what the whole will meet.
+7. **Do 250,000 whole consoles keep every promise?** One machine holds a seventh of them, and [the last such run](scale.md) was void.
+
 ## The whole
 
 This was one run on 65 virtual machines of eight cores: 24 for edges, one for 20 whole consoles, and 40 for 250,000 summary and 4,750,000 light consoles. It had the new passes and the old control of links and rates. It cost about 250 core-hours, of which 36 were lost to a first start that failed, since the fabric had addresses for only 4,194,304 lines.

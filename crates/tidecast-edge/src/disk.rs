@@ -15,6 +15,7 @@ use tidecast_wire::studio::CopyId;
 
 use crate::BlockCache;
 use crate::memory::STACK_BYTES;
+use crate::warmer::Warmer;
 
 /// Reads that may wait for a thread. Any more fail, and are asked for again later.
 const MAX_QUEUED: usize = 16 << 10;
@@ -28,6 +29,7 @@ pub struct Disk {
     jobs: Sender<Job>,
     /// For pieces that are read without a thread.
     buffer: Vec<u8>,
+    warmer: Warmer,
 }
 
 impl Disk {
@@ -39,7 +41,12 @@ impl Disk {
             let work = move || queue.into_iter().for_each(|job| job(&cache));
             thread::Builder::new().name(name.to_owned()).stack_size(STACK_BYTES).spawn(work)?;
         }
-        Ok(Self { cache, jobs, buffer: Vec::new() })
+        Ok(Self { cache, jobs, buffer: Vec::new(), warmer: Warmer::default() })
+    }
+
+    /// Has it tell `warmer` which titles its channels need.
+    pub(crate) fn warmed_by(self, warmer: Warmer) -> Self {
+        Self { warmer, ..self }
     }
 
     fn request<T: Send + Sync + 'static>(
@@ -72,6 +79,10 @@ impl Blocks for Disk {
                 self.request(move |_| object.read_row(&layout, generation, id, Wait::ForDisk).ok())
             }
         }
+    }
+
+    fn keep_warm(&mut self, copies: Vec<CopyId>) {
+        self.warmer.want(copies);
     }
 
     fn read_hashes(&mut self, copy: &CopyId) -> Read<Arc<HashList>> {

@@ -27,6 +27,7 @@ mod title_metrics;
 mod totals;
 mod traffic;
 mod vmclock;
+mod warmer;
 
 pub use block_cache::BlockCache;
 pub use data_dir::lock as lock_data_dir;

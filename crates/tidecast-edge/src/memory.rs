@@ -71,8 +71,19 @@ fn bytes_in(table: &str, field: &str) -> Option<u64> {
 
 /// How many consoles an edge takes if its config does not say.
 pub(crate) fn default_connections(limit: Option<MemoryLimit>) -> u64 {
-    let machine = bytes_in(&fs::read_to_string("/proc/meminfo").unwrap_or_default(), "MemTotal:");
-    connections_within(machine.unwrap_or(ASSUMED_MACHINE), limit.map(|it| it.spare))
+    connections_within(machine_bytes(), limit.map(|it| it.spare))
+}
+
+/// What titles may take of the page cache: all that the edge itself does not, less a sixteenth for the system.
+pub(crate) fn page_cache_room() -> u64 {
+    let all = own_group_limit().unwrap_or(u64::MAX).min(machine_bytes());
+    let own = bytes_in(&fs::read_to_string("/proc/self/status").unwrap_or_default(), "RssAnon:");
+    (all - all / 16).saturating_sub(own.unwrap_or(0))
+}
+
+fn machine_bytes() -> u64 {
+    let table = fs::read_to_string("/proc/meminfo").unwrap_or_default();
+    bytes_in(&table, "MemTotal:").unwrap_or(ASSUMED_MACHINE)
 }
 
 /// Half of the machine's memory is left for titles in the page cache.

@@ -25,6 +25,7 @@ use crate::key_log::KeyLog;
 use crate::sender::{self, ChannelSocket};
 use crate::shard::{self, InFleet, Surroundings};
 use crate::vmclock::{self, Generation};
+use crate::warmer::Warmer;
 use crate::{BlockCache, Fingerprints, Stats, admin, data_dir, metrics, pass_keys, traffic};
 
 /// Holders of passes that it counts, for each connection that its memory has room for. One takes under 2 kB.
@@ -273,6 +274,8 @@ fn start_senders(
     let cache = BlockCache::new(context.store.clone(), context.fingerprints.clone(), CACHE_BYTES);
     let disk =
         Disk::start("channel-disk", cache, CHANNEL_READS).map_err(cannot("start a thread"))?;
+    let warmer = Warmer::start(context.store.clone(), crate::memory::page_cache_room);
+    let disk = disk.warmed_by(warmer.map_err(cannot("start a thread"))?);
     let (mut channel_sender, first) =
         ChannelSender::new(config.id, &sources, context.shared.clone());
     let count = shards(config).div_ceil(2).min(MAX_TRANSMITTERS);

@@ -87,8 +87,7 @@ impl StoredObject {
         id: RowId,
         wait: Wait,
     ) -> io::Result<CodedRow> {
-        let rows = self.row_set(layout).filter(|it| generation < it.generations && it.is_sealed());
-        let rows = rows.ok_or(io::ErrorKind::NotFound)?;
+        let rows = self.sealed_rows(layout, generation)?;
         match wait {
             Wait::ForDisk => {
                 let read = || self.precoded_file(&rows)?.row(generation, id, wait);
@@ -103,6 +102,12 @@ impl StoredObject {
                 file.ok_or(io::ErrorKind::WouldBlock)?.row(generation, id, wait)
             }
         }
+    }
+
+    /// Brings a generation's precoded rows into the page cache, in order, which is far quicker than as rows need them.
+    pub fn warm(&self, layout: &Layout, generation: Generation) -> io::Result<()> {
+        let rows = self.sealed_rows(layout, generation)?;
+        self.precoded_file(&rows)?.warm(generation)
     }
 
     /// The object's hash list. The first call reads the disk.
@@ -344,6 +349,11 @@ impl StoredObject {
                 }
             },
         )
+    }
+
+    fn sealed_rows(&self, layout: &Layout, generation: Generation) -> io::Result<Arc<RowSet>> {
+        let rows = self.row_set(layout).filter(|it| generation < it.generations && it.is_sealed());
+        rows.ok_or_else(|| io::ErrorKind::NotFound.into())
     }
 
     fn read_untimed(&self, block: BlockIndex, buffer: Vec<u8>) -> Result<ProvenBlock, ReadError> {

@@ -115,6 +115,19 @@ impl PrecodedFile {
         })
     }
 
+    /// Reads a generation in, so that its rows can then be made without waiting.
+    pub fn warm(&self, generation: Generation) -> io::Result<()> {
+        self.precoder();
+        self.kept_checks(generation, Wait::ForDisk)?;
+        let mut buffer = vec![0; ROWS_AT_ONCE * ROW_BYTES];
+        let (start, end) =
+            (precoded_offset(&self.layout, generation), self.checks_offset(generation));
+        (start..end).step_by(buffer.len()).try_for_each(|offset| {
+            let length = buffer.len().min((end - offset) as usize);
+            self.file.read_exact_at(&mut buffer[..length], offset)
+        })
+    }
+
     /// Whether every row of a generation matches its check.
     pub fn is_sound(&self, generation: Generation) -> bool {
         let Ok(checks) = self.read_checks(generation, Wait::ForDisk) else { return false };

@@ -33,6 +33,8 @@ pub trait Blocks {
     ) -> Option<&[u8]> {
         None
     }
+    /// Hears which objects' rows channels need now or may need at any moment, the most needed first.
+    fn keep_warm(&mut self, _: Vec<CopyId>) {}
     /// Hears which blocks a ticket's holder has on order, so that a relay can fetch those it lacks.
     fn expect(&mut self, _: &CopyId, _holder: u64, _: &mut dyn Iterator<Item = BlockIndex>) {}
 }

@@ -2,11 +2,13 @@
 //!
 //! The ranking is rendezvous hashing over today's edges. Every edge works out the same one, a
 //! dead edge's channels scatter over all the others, and an added edge displaces only its share.
+//! A [large](super::dealing) title has one ranking for all its channels, in which the hash only breaks ties.
 
 use std::cmp::Reverse;
 use std::net::IpAddr;
 use std::sync::OnceLock;
 
+use super::dealing::{Fit, is_large};
 use tidecast_wire::catalogue::Title;
 use tidecast_wire::ids::{ChannelIndex, EdgeId};
 
@@ -18,10 +20,12 @@ pub(super) struct Candidate {
     pub impaired: bool,
     /// Among the rest, so does one that is [unheard](crate::reach).
     pub unheard: bool,
+    pub fit: Fit,
 }
 
 pub(super) struct Candidates {
     title: u32,
+    is_large: bool,
     pub all: Vec<Candidate>,
     /// The fleet's other edges, which may soon be candidates again.
     pub absent: Vec<Candidate>,
@@ -32,7 +36,7 @@ pub(super) struct Candidates {
 impl Candidates {
     pub fn new(title: &Title, all: Vec<Candidate>, absent: Vec<Candidate>) -> Self {
         let rankings = vec![OnceLock::new(); title.plan.channels.len()];
-        Self { title: title.number.on_the_wire(), all, absent, rankings }
+        Self { title: title.number.on_the_wire(), is_large: is_large(title), all, absent, rankings }
     }
 
     /// A channel's candidates, first choice first.
@@ -46,8 +50,9 @@ impl Candidates {
     }
 
     fn rank(&self, channel: ChannelIndex, mut edges: Vec<Candidate>) -> Vec<Candidate> {
-        edges
-            .sort_by_key(|c| (c.impaired, c.unheard, Reverse(weight(self.title, channel, c.edge))));
+        let channel = if self.is_large { 0 } else { channel };
+        let weight = |edge| Reverse(weight(self.title, channel, edge));
+        edges.sort_by_key(|c| (c.impaired, c.unheard, c.fit, weight(c.edge)));
         edges
     }
 }

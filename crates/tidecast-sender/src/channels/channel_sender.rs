@@ -10,6 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use super::candidates::Candidate;
+use super::dealing::Holdings;
 use super::election::{Change, Review};
 use super::fitness::{Fitness, Standing};
 use super::heartbeat::{self, Item};
@@ -266,7 +267,14 @@ impl ChannelSender {
         let ready = can_send && self.peers.is_in_touch();
 
         let mut items = Vec::new();
-        let moved = self.review_titles(moment, (can_send, ready), beat, &mut items);
+        let running = self.title_states.values().filter(|title| !title.is_quiet(now));
+        let holdings =
+            Holdings::new(running.filter_map(|it| it.holding(now, &self.peers)).collect());
+        if beat {
+            blocks.keep_warm(holdings.of(self.me));
+        }
+        self.fitness.ration_shedding(now, self.shared.stats.channels_sending.get());
+        let moved = self.review_titles(moment, (can_send, ready), (beat, &holdings), &mut items);
         self.handovers += u64::from(moved);
         self.has_ranked |= beat && self.peers.is_certain();
         if beat {
@@ -368,7 +376,7 @@ impl ChannelSender {
         &mut self,
         moment: Moment<'_>,
         (can_send, ready): (bool, bool),
-        beat: bool,
+        (beat, holdings): (bool, &Holdings),
         items: &mut Vec<Item>,
     ) -> bool {
         let (now, me, peers, own_standing) =
@@ -388,7 +396,8 @@ impl ChannelSender {
                     let standing = candidacy(edge);
                     let Standing { impaired, unheard, .. } = standing.unwrap_or_default();
                     let list = if standing.is_some() { &mut candidates } else { &mut absent };
-                    list.push(Candidate { edge, source: address.ip(), impaired, unheard });
+                    let fit = holdings.fit(&title_state.channel_map.title, edge);
+                    list.push(Candidate { edge, source: address.ip(), impaired, unheard, fit });
                 }
                 title_state.set_candidates(candidates, absent);
             }
@@ -398,7 +407,7 @@ impl ChannelSender {
                 can_send: can_send && sendable,
                 peers,
                 candidacy: &candidacy,
-                own_standing,
+                fitness: &self.fitness,
                 channel_map: &title_state.channel_map.clone(),
                 transmitters: &self.transmitters,
             };

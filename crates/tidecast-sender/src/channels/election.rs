@@ -7,6 +7,7 @@
 //!
 //! A sender releases a channel when it can't send, when it is impaired or unheard and the standby
 //! is better off, or when the standby outranks it, as an added or restarted edge does on its share.
+//! Unless it is failing, it waits until members have joined for that standby.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -14,7 +15,8 @@ use std::time::Duration;
 use super::audience::Audience;
 use super::candidates::Candidate;
 use super::channel_map::ChannelMap;
-use super::fitness::Standing;
+use super::dealing::{is_large, warming_time};
+use super::fitness::{Fitness, Standing};
 use super::peers::{Peers, SILENCE};
 use super::transmission::Transmission;
 use super::transmitter::Transmitters;
@@ -31,6 +33,10 @@ const TAKEOVER: Duration = Duration::from_secs(2);
 const SETTLE: Duration = EPOCH_LENGTH.saturating_add(Duration::from_secs(5));
 /// Another edge must look better off for this long, which is time for it to report the same trouble.
 const CONFIRM: Duration = Duration::from_millis(150);
+/// Edges may rank a large title's candidates differently, as they do during an upgrade. So each of the
+/// first few starts a channel that the one before has left unsent this long, and then all the rest do.
+const TURN: Duration = SUCCESSION;
+const TURNS: usize = 3;
 
 #[derive(Default)]
 pub(super) struct Election {
@@ -38,6 +44,10 @@ pub(super) struct Election {
     claim: Option<Claim>,
     /// Since when this edge, as the sender, has had its present standby.
     standby_since: Time,
+    /// Whether members were told of that standby along with the channel.
+    is_first_standby: bool,
+    /// Since when the channel has been wanted, and nobody's.
+    unsent_since: Option<Time>,
     /// Since when that standby has been better off.
     worse_since: Option<Time>,
     pub transmission: Option<Transmission>,
@@ -64,7 +74,7 @@ pub(super) struct Review<'a> {
     pub peers: &'a Peers,
     /// The standing of an edge, this one included, if it could take on a channel now.
     pub candidacy: &'a dyn Fn(EdgeId) -> Option<Standing>,
-    pub own_standing: Standing,
+    pub fitness: &'a Fitness,
     pub channel_map: &'a Arc<ChannelMap>,
     pub transmitters: &'a Transmitters,
 }
@@ -115,6 +125,7 @@ impl Election {
         review: &Review<'_>,
     ) -> Option<Change> {
         let was_wanted = self.review_audience(review);
+        let unsent_since = self.unsent_since.take().unwrap_or(review.now);
         if self.audience.layers(review.now) == 0 {
             self.transmission = None;
             None
@@ -123,12 +134,23 @@ impl Election {
         } else if review.peers.is_certain()
             && !self.is_claimed(review.now, review.me)
             && (review.candidacy)(review.me).is_some()
-            && self.successor(ranked(), review) == Some(review.me)
         {
-            self.start(channel, was_wanted, ranked(), review)
+            self.unsent_since = Some(unsent_since);
+            let is_due = self.successor(ranked(), review) == Some(review.me)
+                || self.is_left_to_me(ranked(), review.now - unsent_since, review);
+            is_due.then(|| self.start(channel, was_wanted, ranked(), review))?
         } else {
             None
         }
+    }
+
+    /// Whether the candidates before this edge have had their turns at a channel of a large title.
+    fn is_left_to_me(&self, ranked: &[Candidate], unsent: Duration, review: &Review<'_>) -> bool {
+        let place = ranked.iter().position(|candidate| candidate.edge == review.me);
+        let turns = place.map_or(TURNS, |place| place.clamp(1, TURNS));
+        is_large(&review.channel_map.title)
+            && self.pair(review.now, review.peers).is_none()
+            && unsent >= TURN * turns as u32
     }
 
     /// Whether another edge has lately claimed it, and not released it.
@@ -156,7 +178,8 @@ impl Election {
     }
 
     fn keep_or_release(&mut self, ranked: &[Candidate], review: &Review<'_>) -> Option<Change> {
-        let Review { now, me, peers, own_standing, .. } = *review;
+        let Review { now, me, peers, fitness, channel_map, .. } = *review;
+        let own_standing = fitness.standing();
         let (claim, transmission) = (self.claim.as_mut()?, self.transmission.as_mut()?);
         (claim.layers, claim.heard) = (self.audience.layers(now), now);
         transmission.set_layers(claim.layers, review.transmitters);
@@ -167,15 +190,24 @@ impl Election {
         let better = others.clone().find(is_better);
         let standby = better.or(others.next()).filter(|_| !peers.is_cut_off(now));
         if std::mem::replace(&mut claim.standby, standby) != standby {
-            self.standby_since = now;
+            (self.standby_since, self.is_first_standby) = (now, false);
         }
         self.worse_since = better.map(|_| self.worse_since.unwrap_or(now));
-        let worse = self.worse_since.is_some_and(|since| now - since >= CONFIRM);
-        let outranked = ranked.first().is_some_and(|c| Some(c.edge) == standby && !c.impaired && !c.unheard)
-                && now - self.standby_since >= SETTLE
-                // One that is only vouched for would not hear of the release.
-                && !standby.is_some_and(|edge| peers.is_vouched_for(edge));
-        if review.can_send && !(peers.is_certain() && (worse || outranked)) {
+        let (title, stood_by) = (&channel_map.title, now - self.standby_since);
+        let is_worse = self.worse_since.is_some_and(|since| now - since >= CONFIRM);
+        let is_known = self.is_first_standby || stood_by >= SETTLE;
+        let gives_way = || is_worse && (fitness.is_failing() || (is_known && fitness.sheds_one()));
+        let outranks = |first: &Candidate| {
+            let is_sound = Some(first.edge) == standby && !first.impaired && !first.unheard;
+            let has_more_room =
+                ranked.iter().any(|it| it.edge == me && first.fit.load < it.fit.load);
+            let is_worth_it =
+                !is_large(title) || (has_more_room && stood_by >= warming_time(title));
+            // One that is only vouched for would not hear of the release.
+            is_sound && is_worth_it && stood_by >= SETTLE && !peers.is_vouched_for(first.edge)
+        };
+        let is_outranked = ranked.first().is_some_and(outranks);
+        if review.can_send && !(peers.is_certain() && (is_outranked || gives_way())) {
             return None;
         }
         (claim.released, self.transmission) = (true, None);
@@ -213,6 +245,7 @@ impl Election {
         let layers = self.audience.layers(now);
         self.claim = Some(Claim { edge: me, term, layers, standby, released: false, heard: now });
         (self.standby_since, self.worse_since) = (now, None);
+        self.is_first_standby = change.is_none();
         let transmission = Transmission::new(channel_map.clone(), channel);
         self.transmission.insert(transmission).set_layers(layers, review.transmitters);
         change

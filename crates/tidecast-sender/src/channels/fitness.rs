@@ -5,6 +5,7 @@
 //! goes out, or after 5 s if a tenth does not. An impaired edge has little left to send, which
 //! hides whether it has recovered. So it stays impaired for a time that doubles with each relapse.
 
+use std::cell::Cell;
 use std::net::IpAddr;
 use std::ops::RangeInclusive;
 use std::time::Duration;
@@ -28,6 +29,11 @@ const HOLD: RangeInclusive<Duration> = Duration::from_secs(15)..=Duration::from_
 const UNFIT_TO_SERVE: f32 = 0.33;
 /// What an edge is taken to miss, at the least, while its store finds the disk slow or failing.
 const BAD_DISK_PERCENT: u8 = 50;
+
+/// An edge that misses this much is of little use to members, so its channels go to any better edge at once.
+const FAILING: f32 = 0.75;
+/// An edge that is short of CPU gives up half of its channels this often, until it keeps up with the rest.
+const SHED_EVERY: Duration = Duration::from_secs(1);
 
 /// Sending time that was missed, by cause.
 #[derive(Clone, Debug, Default)]
@@ -61,6 +67,10 @@ pub(super) struct Fitness {
     error: String,
     bad_disk: bool,
     unheard: bool,
+    /// How many more channels it may shed for want of CPU, and when that was set.
+    to_shed: Cell<u64>,
+    rationed: Time,
+    last_overflow: Option<Time>,
 }
 
 /// One transmitter's record.
@@ -110,6 +120,7 @@ impl Fitness {
             self.error = missed.error.unwrap_or(std::mem::take(&mut self.error));
             if overflows {
                 let meter = self.meters[index];
+                self.last_overflow = Some(now);
                 self.impair(now, meter.share(), self.fault_of(meter), faults);
             }
         }
@@ -127,6 +138,32 @@ impl Fitness {
             missed_percent: if self.bad_disk { missed.max(BAD_DISK_PERCENT) } else { missed },
             unheard: self.unheard,
         }
+    }
+
+    /// Whether its members get so little that a gap would be no worse.
+    pub fn is_failing(&self) -> bool {
+        let is_refused = self.impairment.as_ref().is_some_and(|it| it.fault == Fault::SendsFailing);
+        let is_stopped = self.meters.iter().any(|meter| meter.share() >= FAILING);
+        self.bad_disk || self.unheard || is_refused || is_stopped
+    }
+
+    /// Works out how many of the channels that it is `sending` it may shed.
+    pub fn ration_shedding(&mut self, now: Time, sending: u64) {
+        if now - self.rationed < SHED_EVERY {
+            return;
+        }
+        let falls_short = self.last_overflow.is_some_and(|at| now - at < SHED_EVERY / 2);
+        self.to_shed.set(if falls_short { sending.div_ceil(2) } else { 0 });
+        if falls_short {
+            self.rationed = now;
+        }
+    }
+
+    /// Whether one more channel may go to a better edge. If the channels are themselves what it lacks
+    /// the CPU for, then all of them together would overload that edge too.
+    pub fn sheds_one(&self) -> bool {
+        let lacks_cpu = self.impairment.as_ref().is_some_and(|it| it.fault == Fault::Stuttering);
+        !lacks_cpu || self.to_shed.replace(self.to_shed.get().saturating_sub(1)) > 0
     }
 
     /// Whether what ails its channels is hurting its consoles too. Refused multicast is not.

@@ -1,7 +1,7 @@
 //! The sending of channels: which edge sends each, and the packets themselves.
 //!
 //! The [`ChannelSender`] hears the other edges (`peers`), ranks those that could send each channel
-//! (`candidates`) and holds an `election` for it. A channel that falls to this edge gets an
+//! (`candidates`, `dealing`) and holds an `election` for it. A channel that falls to this edge gets an
 //! `emitter`, which one of the [`Transmitter`]s runs for the layers that its `audience` may use. What
 //! they fail to send decides the edge's `fitness`, and members learn whom to listen to from a
 //! title's `sources`.
@@ -10,6 +10,7 @@ mod audience;
 mod candidates;
 pub(crate) mod channel_map;
 mod channel_sender;
+mod dealing;
 mod election;
 mod emitter;
 mod fitness;

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use super::candidates::{Candidate, Candidates};
 use super::channel_map::ChannelMap;
+use super::dealing::{Holding, is_large};
 use super::election::{Change, Claim, Election, Review};
 use super::heartbeat::Item;
 use super::peers::Peers;
@@ -138,6 +139,18 @@ impl TitleState {
             let Claim { term, layers, standby, released, .. } = election.own_claim(now, me)?;
             Some(Item::Sending { title, channel, term, layers, standby, released })
         }));
+    }
+
+    /// The edges that send its channels and stand by for them, if it is large.
+    pub fn holding(&self, now: Time, peers: &Peers) -> Option<Holding> {
+        let title = Some(&self.channel_map.title).filter(|title| is_large(title))?;
+        let pairs = self.elections.iter().filter_map(|election| election.pair(now, peers));
+        Some(Holding {
+            title: title.number.on_the_wire(),
+            copy: title.copy(),
+            senders: pairs.clone().map(|(sender, _)| sender).collect(),
+            standbys: pairs.filter_map(|(_, standby)| standby).collect(),
+        })
     }
 
     pub fn set_candidates(&mut self, all: Vec<Candidate>, absent: Vec<Candidate>) {

@@ -23,6 +23,8 @@ pub struct Fleet {
     pub reaches: fn(usize, usize) -> bool,
     /// Each wanted channel's longest time without a packet from any edge.
     pub longest_gaps: Vec<Duration>,
+    /// The titles and channels that are wanted, beside the first channel of each of those.
+    pub also_wanted: Vec<(u32, u16)>,
     gaps: Vec<Duration>,
 }
 
@@ -46,6 +48,7 @@ impl Fleet {
             stopped: BTreeSet::new(),
             reaches: |_, _| true,
             longest_gaps: vec![Duration::ZERO; wanted],
+            also_wanted: Vec::new(),
             gaps: vec![Duration::ZERO; wanted],
         };
         fleet.run(1000);
@@ -87,8 +90,11 @@ impl Fleet {
     }
 
     fn tick(&mut self) {
-        let members = |title| Item::Members { title, channel: 0, layers: LAYERS.len() as u8 };
-        let demand = heartbeat::encode(&Vec::from_iter((0..self.gaps.len() as u32).map(members)));
+        let members =
+            |(title, channel)| Item::Members { title, channel, layers: LAYERS.len() as u8 };
+        let wanted = (0..self.gaps.len() as u32).map(|title| (title, 0));
+        let wanted = wanted.chain(self.also_wanted.iter().copied());
+        let demand = heartbeat::encode(&Vec::from_iter(wanted.map(members)));
         for from in 0..self.shards.len() {
             if self.stopped.contains(&from) {
                 self.edge(from).now += TICK;

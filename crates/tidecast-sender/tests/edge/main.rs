@@ -3,6 +3,7 @@
 mod channel_sender;
 mod counting;
 mod crowding;
+mod dealing;
 mod fleet;
 mod floods;
 mod handover;
@@ -154,6 +155,8 @@ struct Store {
     waiting: Option<Vec<Waiting>>,
     /// How much of each block is in memory.
     cached_bytes: usize,
+    /// What it was last asked to keep in memory.
+    warm: Vec<CopyId>,
 }
 
 /// Finishes a read, and returns its block if it was still wanted.
@@ -169,6 +172,7 @@ impl Store {
             rotten_rows: 0,
             waiting: None,
             cached_bytes: 0,
+            warm: Vec::new(),
         }
     }
 
@@ -211,6 +215,9 @@ impl Blocks for Store {
     }
 
     fn read_row(&mut self, copy: &CopyId, generation: Generation, id: RowId) -> Read<CodedRow> {
+        if copy.layout.length() > self.hashes.layout().length() {
+            return Read::ready(Some(dealing::row_of_zeros(&copy.layout, generation, id)));
+        }
         if copy.layout.object() != self.hashes.layout().object() {
             return Read::ready(None);
         }
@@ -220,6 +227,10 @@ impl Blocks for Store {
         }
         let row = self.precoded.row(generation, id);
         self.read(0, |_| row)
+    }
+
+    fn keep_warm(&mut self, copies: Vec<CopyId>) {
+        self.warm = copies;
     }
 
     fn read_hashes(&mut self, _: &CopyId) -> Read<Arc<HashList>> {
