@@ -31,6 +31,7 @@ it is. Commit 400fe04 is version 0.1.0. The carousel is whole for the last time 
 | [The paces of sweeps](paces-of-sweeps.md) | How many sweeps does a title have, how fast, and when does a console board one? |
 | [Disks against their targets](disk-tables.md) | Which targets for disks, CPU and memory hold, and what forbids the others? |
 | [Senders of a title](senders-of-a-title.md) | Which edge sends a channel, and how do members find it? |
+| [Whole titles](whole-titles.md) | How do large titles fit edges' memory, and why do channels no longer hop? |
 | [Sender fitness](sender-fitness.md) | When should a live edge give up its channels? |
 
 ## Folders

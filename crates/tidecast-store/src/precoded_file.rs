@@ -10,7 +10,7 @@ use std::io;
 use std::os::unix::fs::FileExt;
 use std::sync::{Arc, Mutex, OnceLock};
 
-use rustix::fs::{Advice, fadvise};
+use rustix::fs::{Advice, fadvise, fstatfs};
 use tidecast_wire::code::{
     CodedRow, Coding, Generation, Precoder, ROW_BYTES, Row, RowCheck, RowId,
 };
@@ -23,6 +23,7 @@ use crate::files::{Wait, reserve, uncache};
 use crate::{ReadError, lock};
 
 const PAGE: u64 = 4096;
+const TMPFS_MAGIC: u64 = 0x0102_1994;
 const ROW: u64 = ROW_BYTES as u64;
 const CHECK_BYTES: usize = size_of::<RowCheck>();
 /// Rows in each read or write of a whole generation.
@@ -33,6 +34,8 @@ pub(crate) struct PrecodedFile {
     pub layout: Layout,
     coding: Coding,
     pub file: File,
+    /// Whether it is on a tmpfs, which never waits, and yet refuses a read that may not.
+    is_in_memory: bool,
     precoder: OnceLock<Precoder>,
     /// Each generation's checks, once a row of it has been read.
     checks: Vec<Mutex<Option<Arc<[RowCheck]>>>>,
@@ -66,7 +69,9 @@ impl PrecodedFile {
         let _ = fadvise(&file, 0, None, Advice::Random);
         let coding = Coding::new(layout);
         let checks = (0..coding.generations()).map(|_| Mutex::default()).collect();
-        Self { layout: *layout, coding, file, precoder: OnceLock::new(), checks }
+        let is_in_memory =
+            fstatfs(&file).is_ok_and(|it| u64::try_from(it.f_type) == Ok(TMPFS_MAGIC));
+        Self { layout: *layout, coding, file, is_in_memory, precoder: OnceLock::new(), checks }
     }
 
     /// Takes all the room that the file needs.
@@ -105,6 +110,7 @@ impl PrecodedFile {
                 let _ = fadvise(&self.file, offset(place), ROW.try_into().ok(), Advice::WillNeed);
             }
         }
+        let wait = if self.is_in_memory { Wait::ForDisk } else { wait };
         let read = |place, row: &mut Row| {
             wait.read(&self.file, row, offset(place)).map(|()| checks[usize::from(place)])
         };

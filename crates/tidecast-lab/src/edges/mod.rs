@@ -249,7 +249,9 @@ impl Edge {
         config.max_connections = scenario.fleet.max_connections_per_edge;
         config.port_rate = scenario.fleet.port_rate;
         config.shared_objects = setup.shared_objects.map(Path::to_owned);
-        if setup.own.len() > 1 {
+        if let Some(threads) = scenario.fleet.threads_per_edge {
+            config.threads = Some(threads.get().into());
+        } else if setup.own.len() > 1 {
             let shares = setup.own.len() * if setup.has_consoles { 2 } else { 1 };
             config.threads = Some(usage::cores().div_ceil(shares));
         }

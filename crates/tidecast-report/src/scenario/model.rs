@@ -1,6 +1,7 @@
 //! A whole scenario.
 
 use std::collections::BTreeMap;
+use std::num::NonZero;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -54,6 +55,8 @@ pub struct Fleet {
     pub max_members_per_edge: Option<u32>,
     /// Past it, consoles are refused.
     pub max_connections_per_edge: Option<u32>,
+    /// Each edge's `threads`, if not its share of its host's cores.
+    pub threads_per_edge: Option<NonZero<u8>>,
     /// The slowest line on sale, if not the slowest of any crowd.
     pub slowest_line: Option<Rate>,
     /// The fastest line on sale, if not the fastest of any crowd.

@@ -75,7 +75,8 @@ fn assert_dealt(fleet: &mut Fleet) {
 fn no_edge_holds_two_of_seven_titles_and_a_lost_site_leaves_each_with_a_warm_edge() {
     let mut fleet = fleet(21, 7);
     // All began at once, so some chose the same edge.
-    assert!(BTreeSet::from_iter(fleet.senders().concat()).len() < 7, "{:?}", fleet.senders());
+    let first_senders = fleet.senders().concat();
+    assert!(BTreeSet::from_iter(&first_senders).len() < first_senders.len());
     fleet.run(30_000);
     assert_dealt(&mut fleet);
     assert!(fleet.longest_gap() <= Duration::from_millis(80), "{:?}", fleet.longest_gaps);
