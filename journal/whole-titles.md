@@ -10,7 +10,7 @@
 
 | Option | Verdict |
 |---|---|
-| Hash the title in place of the channel | The ten roles of five titles fall on ten different edges of 24 only one time in eight |
+| Hash the title in place of the channel | The ten roles of five titles fall on ten different edges of 24 only one time in seven |
 | Commit the senders in the history | It needs a quorum, and [can't follow deaths](senders-of-a-title.md#options) |
 | Let every edge deal all busy titles in order | One death can move every later title, to cold edges |
 | **Rank by what edges hold, from the claims in heartbeats** | Built. It adds no message, and nothing to the fleet's history |
@@ -33,7 +33,7 @@ An edge that is short of CPU gives up half of its channels each second, and stop
 
 These are takeovers in a deterministic test of seven edges and one title of five channels.
 
-| An edge is stopped half of the time while it sends | Before | After |
+| An edge is stopped half of the time while it sends | Without these two rules | With them |
 |---|---|---|
 | Over three channels, for 40 s | 90 | 3, and the title is then shared with its warm standby |
 | Any channel, for 14 s | 40 | 4 |
