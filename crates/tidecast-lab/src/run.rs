@@ -144,10 +144,7 @@ pub fn run(
     let exchange = Exchange::start(runtime.handle(), &hosts, &fleet, digest, sender.clone())?;
 
     let store = scratch.path().join("shared");
-    let precoded = match own_edges.is_empty() && own_consoles.is_empty() {
-        true => Vec::new(),
-        false => objects::import(&scenario, &provider, &store, &interrupted)?,
-    };
+    let precoded = objects::import(&scenario, &provider, &store, &interrupted)?;
     let shared_objects = (!objects::events_touch_disks(&scenario)).then_some(store);
     let mut sources = Vec::new();
     // A capture can be checked only against the objects.

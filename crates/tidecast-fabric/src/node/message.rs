@@ -23,6 +23,8 @@ pub(super) enum Message {
     Up(Vec<Upstream>),
     /// Lines on the sending host need these flows under these links, or no longer do.
     Interest { form: Form, wanted: bool, flows: Vec<(Flow, u32)> },
+    /// What is needed to restore the [stubs](crate::Stubs) that follow.
+    Keys(Bytes),
     /// The sending host is running, and this many of its consoles hear each edge.
     Alive { reach: Vec<u32> },
     /// What is offered to the sending host's shards of the links.
@@ -38,6 +40,7 @@ pub(super) struct Downstream {
     /// When it reaches the lines under each link that did not lose it.
     pub arrivals: Vec<(u32, Moment)>,
     pub payload: Bytes,
+    pub is_stub: bool,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -79,7 +82,7 @@ impl Message {
             Self::Down(packets) => packets.len() as u64,
             Self::Up(packets) => packets.len() as u64,
             Self::Tallies(report) => report.flows.len() as u64,
-            Self::Interest { .. } | Self::Alive { .. } | Self::Demand(_) => 0,
+            Self::Interest { .. } | Self::Keys(_) | Self::Alive { .. } | Self::Demand(_) => 0,
         }
     }
 
@@ -102,6 +105,7 @@ impl Message {
             Self::Interest { flows, .. } => {
                 flows.iter().all(|&(flow, link)| is_link(link) && is_here(edge_of(flow.source)))
             }
+            Self::Keys(_) => true,
             Self::Alive { reach, .. } => reach.len() == fabric.topology.edges,
             Self::Demand(demand) => demand.len() == fabric.topology.packet_links(),
         }
@@ -124,7 +128,7 @@ impl Message {
             Self::Tallies(report) => {
                 report.flows.iter_mut().for_each(|flow| flow.stamp = convert(flow.stamp))
             }
-            Self::Interest { .. } | Self::Alive { .. } | Self::Demand(_) => {}
+            Self::Interest { .. } | Self::Keys(_) | Self::Alive { .. } | Self::Demand(_) => {}
         }
     }
 }

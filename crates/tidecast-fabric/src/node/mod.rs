@@ -38,7 +38,7 @@ use crate::address::{edge_address_v4, edge_of};
 use crate::model::{Calendar, MILLISECOND, Nanos, nanos};
 use crate::summary::LineEvent;
 use crate::tap::TapFeed;
-use crate::{Change, ChangeId, Counters, Error, Fabric, SummaryLines, Tap, Target};
+use crate::{Change, ChangeId, Counters, Error, Fabric, Stubs, SummaryLines, Tap, Target};
 
 /// The shortest time from one of the switch's rounds to the next.
 const TICK: Nanos = MILLISECOND;
@@ -139,6 +139,11 @@ impl Node {
             Summarised::new(&self.fabric, (self.host, threads), &self.shared.waker);
         self.shared.lock().summarised = summarised;
         lines
+    }
+
+    /// Has channel packets cross between hosts as stubs. Call it on every host, before any edge sends.
+    pub fn use_stubs(&self, stubs: Box<dyn Stubs>) {
+        self.shared.lock().peers.stubs = Some(stubs);
     }
 
     /// Makes a change, which lasts until it is undone.

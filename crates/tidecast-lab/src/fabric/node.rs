@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::thread;
 
 use tidecast_fabric::{Change, Node, Options, Tap};
-use tidecast_report::checker::Published;
+use tidecast_report::checker::{PacketStubs, Published};
 use tidecast_report::record::SummaryRecords;
 use tidecast_report::scenario::{Action, Target};
 use tidecast_report::{Checker, Scenario};
@@ -37,13 +37,16 @@ pub(crate) fn main(file: &Path) -> Result<(), Error> {
     }
     let runs_edges = !setup.key_logs.is_empty();
     let capture = setup.capture.as_deref().filter(|_| runs_edges);
-    let checker =
-        Checker::start(published, setup.key_logs.clone(), capture).to("start the checker")?;
+    let checker = Checker::start(published.clone(), setup.key_logs.clone(), capture)
+        .to("start the checker")?;
     let taps = (scenario.links[0].rate_bps.div_ceil(BPS_PER_TAP) as usize).min(cores());
     let options = Options { workers: None, taps: if runs_edges { taps } else { 0 } };
     let (node, taps) =
         Node::start(&setup.fabric, setup.host, options).map_err(cannot("start the fabric"))?;
 
+    if setup.fabric.placement.hosts.len() > 1 {
+        node.use_stubs(Box::new(PacketStubs::new(published, setup.key_logs.clone())));
+    }
     let (mut node, forgeries) = (Arc::new(node), Arc::new(Forgeries::default()));
     let start_tap = |tap: Tap| {
         let (mut check, node) = (checker.tap(), Arc::downgrade(&node));

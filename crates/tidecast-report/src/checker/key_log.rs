@@ -56,6 +56,21 @@ impl LoggedKey {
         Schedule::new(&self.layout, &self.plan, self.channel, self.layer)
     }
 
+    /// The number of a packet under this key, from the last bytes of it that its header has.
+    pub(super) fn number_of(&self, truncated: &[u8]) -> Option<u64> {
+        let (truncated, from) =
+            (u32::from_be_bytes(truncated.try_into().ok()?), self.row.from_packet_number);
+        from.checked_add_signed(truncated.wrapping_sub(from as u32).cast_signed().into())
+    }
+
+    pub(super) fn parse_all(text: &[u8]) -> impl Iterator<Item = Self> {
+        // A killed edge may leave half a row, which its next row then follows.
+        text.split(|&byte| byte == b'\n').filter_map(|line| {
+            let mut starts = (0..line.len()).filter(|&start| line[start] == b'{');
+            starts.find_map(|start| Self::parse(&line[start..]))
+        })
+    }
+
     fn parse(text: &[u8]) -> Option<Self> {
         let key = Self { digest: XxHash3_64::oneshot(text), ..serde_json::from_slice(text).ok()? };
         let is_whole = key.plan.check(&key.layout).is_ok()
@@ -88,18 +103,15 @@ impl KeyLogs {
 
     /// A missing log or a torn row is no error here: if its key was used, those packets won't open.
     pub fn read_new_rows(&mut self) {
-        for (path, read_to) in &mut self.logs {
-            let lines = File::open(path).and_then(|file| new_lines(file, read_to));
-            for line in lines.unwrap_or_default().split(|&byte| byte == b'\n') {
-                // A killed edge may leave half a row, which its next row then follows.
-                let mut starts = (0..line.len()).filter(|&start| line[start] == b'{');
-                if let Some(key) = starts.find_map(|start| LoggedKey::parse(&line[start..]))
-                    && self.known.insert(key.digest)
-                {
-                    self.keys.push(Arc::new(key));
-                }
-            }
-        }
+        let text = self.new_text();
+        let new = LoggedKey::parse_all(&text).filter(|key| self.known.insert(key.digest));
+        self.keys.extend(new.map(Arc::new));
+    }
+
+    /// The whole lines that have been logged since they were last read.
+    pub(super) fn new_text(&mut self) -> Vec<u8> {
+        let read = |(path, read_to): &mut (PathBuf, u64)| new_lines(File::open(path)?, read_to);
+        self.logs.iter_mut().flat_map(read).flatten().collect()
     }
 }
 

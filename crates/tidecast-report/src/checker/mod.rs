@@ -10,6 +10,7 @@ mod key_log;
 mod key_use;
 mod reference;
 mod shared;
+mod stubs;
 mod tap;
 
 use std::io;
@@ -23,6 +24,7 @@ pub use findings::{Findings, Unchecked};
 pub use key_log::{KeyLogs, KeyRow, LoggedKey};
 pub use reference::{Published, PublishedRows};
 use shared::{Shared, lock};
+pub use stubs::PacketStubs;
 pub use tap::Tap;
 
 /// One host's checker.

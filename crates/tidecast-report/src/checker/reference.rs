@@ -6,7 +6,7 @@ use std::sync::Arc;
 use tidecast_wire::code::{Generation, Precoded, ROW_BYTES, Row, RowId};
 use tidecast_wire::ids::{ChannelId, ObjectId, split_layer_id};
 use tidecast_wire::packet::tagged_symbol;
-use tidecast_wire::tesla::{ChainKey, DISCLOSURE_LAG, INTERVALS, Tagger};
+use tidecast_wire::tesla::{ChainKey, DISCLOSURE_LAG, INTERVALS, Tag, Tagger};
 
 use super::findings::Unchecked;
 use super::key_log::LoggedKey;
@@ -55,14 +55,28 @@ impl Reference {
         if !payload.first().is_some_and(|kind| STREAM_FRAMES.contains(kind)) {
             return Err(Unchecked::UnknownFrame);
         }
-        let (LoggedKey { layout, layer, .. }, schedule) = (key, key.schedule());
-        let sent = tagged_symbol(layout, ChannelId(key.row.channel_id), number, payload);
+        let sent = tagged_symbol(&key.layout, ChannelId(key.row.channel_id), number, payload);
         // No byte is right in a frame that is out of its place or its epoch, or of no published object.
-        let in_epoch = schedule.sequence(number) == key.row.key_sequence;
-        let (Ok(sent), true, Some(rows)) = (sent, in_epoch, published.get(&layout.object())) else {
+        let (Ok(sent), Some((symbol, tag))) = (sent, self.expected(published, key, number)) else {
             return Ok(payload.len() as u64);
         };
+        if (sent.symbol, sent.tag) == (symbol, tag) {
+            return Ok(0);
+        }
+        let pairs = sent.symbol.iter().chain(&sent.tag).zip(symbol.iter().chain(&tag));
+        Ok(pairs.filter(|(sent, expected)| sent != expected).count() as u64)
+    }
 
+    /// The symbol and the tag of packet `number`, if that is in the key's epoch and its object was published.
+    pub fn expected(
+        &mut self,
+        published: &Published,
+        key: &LoggedKey,
+        number: u64,
+    ) -> Option<(&[u8], Tag)> {
+        let (LoggedKey { layout, layer, .. }, schedule) = (key, key.schedule());
+        let in_epoch = schedule.sequence(number) == key.row.key_sequence;
+        let rows = published.get(&layout.object()).filter(|_| in_epoch)?;
         let (place, interval) = (schedule.place(number), schedule.interval(number));
         let wanted = (layout.object(), place.generation, place.row);
         if self.row_is.replace(wanted) != Some(wanted) {
@@ -81,10 +95,6 @@ impl Reference {
         }
         let own_key = chain[disclosed + DISCLOSURE_LAG as usize];
         let tag = self.tagger.tag(interval, own_key, *layer, number, &self.expected);
-        if (sent.symbol, sent.tag) == (&self.expected, tag) {
-            return Ok(0);
-        }
-        let pairs = sent.symbol.iter().chain(&sent.tag).zip(self.expected.iter().chain(&tag));
-        Ok(pairs.filter(|(sent, expected)| sent != expected).count() as u64)
+        Some((&self.expected, tag))
     }
 }

@@ -176,10 +176,7 @@ impl Key {
     /// tries any key whatever the key phase, since a packet that breaks the rules must be seen too.
     fn open(&self, packet: &mut [u8]) -> Option<(u64, usize)> {
         let header_len = self.header.unprotect(packet, NUMBER_AT)?;
-        let truncated = u32::from_be_bytes(packet[NUMBER_AT..header_len].try_into().ok()?);
-        let from = self.logged.row.from_packet_number;
-        let past_first = truncated.wrapping_sub(from as u32).cast_signed();
-        let number = from.checked_add_signed(past_first.into())?;
+        let number = self.logged.number_of(&packet[NUMBER_AT..header_len])?;
         Some((number, self.packet.open(number, packet, header_len)?.len()))
     }
 }

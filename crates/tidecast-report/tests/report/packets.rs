@@ -8,7 +8,8 @@ use std::sync::{Arc, LazyLock};
 
 use serde_json::json;
 use tempfile::TempDir;
-use tidecast_report::checker::{Findings, Published, PublishedRows, Tap, Unchecked};
+use tidecast_fabric::Stubs;
+use tidecast_report::checker::{Findings, PacketStubs, Published, PublishedRows, Tap, Unchecked};
 use tidecast_report::{Checker, ObjectBytes, Record, Report};
 use tidecast_wire::catalogue::{Epoch, Plan, Title};
 use tidecast_wire::code::Precoded;
@@ -332,4 +333,29 @@ fn a_capture_holds_every_packet_and_each_layers_key_once() {
     assert_eq!(ip[12..], [198, 18, 0, 1, 232, 1, 2, 3]);
     let sum: u32 = ip.as_chunks().0.iter().map(|word| u32::from(u16::from_be_bytes(*word))).sum();
     assert_eq!(sum % 0xffff, 0, "the header checksum");
+}
+
+#[test]
+fn a_stub_gives_the_very_packet_that_it_was_made_from_or_none() {
+    let edge = Host::with_keys([6, 7]);
+    let published =
+        Published::from([(PATCH.object(), PATCH.rows.clone() as Arc<dyn PublishedRows>)]);
+    let mut near = PacketStubs::new(Published::new(), vec![edge.dir.path().join("edge.log")]);
+    let mut far = PacketStubs::new(published, Vec::new());
+    let mut cross = |packet: &[u8], with_keys: bool| {
+        if with_keys {
+            far.learn_keys(&near.take_keys());
+        }
+        let stub = near.shorten(packet).unwrap();
+        assert_eq!(stub.len(), 45);
+        far.restore(&stub).map(<[u8]>::to_vec)
+    };
+    assert_eq!(cross(&PATCH.seal(7), false), None);
+    for packet in [7, 6].into_iter().flat_map(|sequence| PATCH.whole_epoch(sequence)) {
+        assert_eq!(cross(&packet, true), Some(packet));
+    }
+    for flipped in [IN_OFFSET, IN_SYMBOL, IN_DISCLOSED_KEY, IN_TAG] {
+        assert_eq!(cross(&PATCH.seal_wrongly(7, flipped), true), None);
+    }
+    assert_eq!(cross(&PATCH.seal(8), true), None);
 }

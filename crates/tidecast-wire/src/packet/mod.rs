@@ -7,7 +7,7 @@ mod reference;
 mod sealer;
 
 pub use opener::{OpenError, Opened, Opener};
-pub use payload::{TaggedSymbol, stream_id, tagged_symbol};
+pub use payload::{TaggedSymbol, frame_header, stream_id, tagged_symbol};
 use protector::Protector;
 pub use reference::reference_digest;
 pub use sealer::Sealer;

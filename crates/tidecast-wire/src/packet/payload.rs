@@ -50,11 +50,8 @@ pub fn tagged_symbol<'a>(
     }
 }
 
-pub(super) fn frame_header(
-    layout: &Layout,
-    layer: ChannelId,
-    number: u64,
-) -> [u8; FRAME_HEADER_LEN] {
+/// The header of the STREAM frame in a layer's packet `number`.
+pub fn frame_header(layout: &Layout, layer: ChannelId, number: u64) -> [u8; FRAME_HEADER_LEN] {
     let offset = number.wrapping_mul((layout.symbol_size() + size_of::<Tag>()) as u64) % OFFSETS;
     let mut header = [STREAM_WITH_OFFSET; FRAME_HEADER_LEN];
     let mut out = &mut header[1..];

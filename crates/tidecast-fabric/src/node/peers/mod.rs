@@ -22,8 +22,8 @@ use crate::frame::Malformed;
 use crate::model::link_tree::{Demand, SHARE_INTERVAL};
 use crate::model::timers::Every;
 use crate::model::{MILLISECOND, Nanos, SECOND};
-use crate::summary::{SLICE, TallyReport};
-use crate::{Fabric, Health};
+use crate::summary::{FlowTallies, SLICE, TallyReport};
+use crate::{Fabric, Health, Placement, Stubs};
 
 /// A flow's packets are gathered this long before they are relayed.
 const RELAY_HOLD: Nanos = 10 * MILLISECOND;
@@ -42,6 +42,9 @@ pub(super) struct Peers {
     fabric: Arc<Fabric>,
     host: usize,
     peers: Vec<Peer>,
+    pub stubs: Option<Box<dyn Stubs>>,
+    /// Stubs that made no packet.
+    unrestored: u64,
     /// Multicast waiting to be relayed, and the hosts that want it.
     relaying: FxHashMap<Flow, (Vec<usize>, Vec<Downstream>)>,
     relay_timer: Every,
@@ -82,6 +85,8 @@ impl Peers {
             fabric,
             host,
             peers,
+            stubs: None,
+            unrestored: 0,
             relaying,
             relay_timer: Every::new(RELAY_HOLD),
             waiting,
@@ -113,12 +118,34 @@ impl Peers {
         peer.packets_received += packets;
         peer.packets_expected = packets_before + packets;
         messages.iter_mut().for_each(|message| peer.take_in(message, now));
+        if let Some(stubs) = &mut self.stubs {
+            self.unrestored += messages.iter_mut().map(|it| restore(it, &mut **stubs)).sum::<u64>();
+        }
         Ok(messages)
+    }
+
+    /// Passes this host's edges' new keys on. Call it before their packets are queued.
+    pub fn share_keys(&mut self) {
+        let keys = self.stubs.as_mut().map(|stubs| stubs.take_keys()).unwrap_or_default();
+        if !keys.is_empty() {
+            let Placement { console_hosts, summary_hosts, edge_hosts, .. } = &self.fabric.placement;
+            // Relays' lines are on the edges' hosts.
+            let relays = edge_hosts.clone().filter(|_| !self.fabric.topology.relays.is_empty());
+            let hosts = BTreeSet::from_iter(
+                console_hosts.clone().chain(summary_hosts.clone()).chain(relays),
+            );
+            self.tell(hosts, &Message::Keys(keys.into()));
+        }
     }
 
     /// Queues a multicast packet for those of `hosts` that are not this one.
     pub fn multicast(&mut self, hosts: &[usize], mut packet: Downstream) {
         packet.arrivals.iter_mut().for_each(|(_, moment)| moment.at += RELAY_ALLOWANCE);
+        // One that was injected is not the packet that its number stands for.
+        let stubs = self.stubs.as_ref().filter(|_| packet.stamp.is_some());
+        if let Some(stub) = stubs.and_then(|stubs| stubs.shorten(&packet.payload)) {
+            (packet.payload, packet.is_stub) = (stub.into(), true);
+        }
         let others = || hosts.iter().copied().filter(|&host| host != self.host).collect();
         self.relaying
             .entry(Flow::of(packet.from, packet.to))
@@ -162,7 +189,12 @@ impl Peers {
     }
 
     /// Lines wait for these, so they go at the next flush.
-    pub fn send_tallies(&mut self, host: usize, report: TallyReport) {
+    pub fn send_tallies(&mut self, host: usize, mut report: TallyReport) {
+        if let Some(stubs) = &self.stubs {
+            for FlowTallies { witness, .. } in &mut report.flows {
+                *witness = stubs.shorten(witness).unwrap_or_default().into();
+            }
+        }
         self.tell([host], &Message::Tallies(report));
         self.pressing.insert(host);
     }
@@ -203,7 +235,7 @@ impl Peers {
     }
 
     pub fn health(&self) -> Health {
-        let mut health = Health::default();
+        let mut health = Health { unplanned_drops: self.unrestored, ..Health::default() };
         for peer in &self.peers {
             let unplanned_drops = peer.packets_expected.saturating_sub(peer.packets_received);
             health.merge(&Health {
@@ -220,6 +252,28 @@ impl Peers {
         self.waiting.insert(host);
         &mut self.peers[host]
     }
+}
+
+/// Makes a message's stubs into packets, and returns how many it could not.
+fn restore(message: &mut Message, stubs: &mut dyn Stubs) -> u64 {
+    if let Message::Keys(keys) = message {
+        stubs.learn_keys(keys);
+    }
+    let mut failures = 0;
+    let mut restore = |stub: &mut Bytes| {
+        *stub = Bytes::copy_from_slice(stubs.restore(stub).unwrap_or_default());
+        failures += u64::from(stub.is_empty());
+        !stub.is_empty()
+    };
+    match message {
+        Message::Down(packets) => packets.retain_mut(|it| !it.is_stub || restore(&mut it.payload)),
+        Message::Tallies(report) => {
+            let witnesses = report.flows.iter_mut().map(|flow| &mut flow.witness);
+            witnesses.filter(|it| !it.is_empty()).for_each(|it| _ = restore(it));
+        }
+        _ => {}
+    }
+    failures
 }
 
 impl Peer {
@@ -269,7 +323,7 @@ impl Peer {
             }
             Message::Alive { reach } => self.reach = mem::take(reach),
             Message::Demand(demand) => self.demand = mem::take(demand),
-            Message::Down(_) | Message::Up(_) | Message::Interest { .. } => {}
+            Message::Down(_) | Message::Up(_) | Message::Interest { .. } | Message::Keys(_) => {}
         }
     }
 }

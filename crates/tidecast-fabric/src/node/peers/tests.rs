@@ -22,6 +22,7 @@ fn down(packets_before: u64, at: Nanos) -> Vec<u8> {
         stamp: Some(at),
         arrivals: vec![(0, Moment::on_time(at))],
         payload: Bytes::from_static(b"packet"),
+        is_stub: false,
     };
     [&at.to_le_bytes()[..], &packets_before.to_le_bytes(), &Message::Down(vec![packet]).encode()]
         .concat()

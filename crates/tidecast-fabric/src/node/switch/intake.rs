@@ -50,16 +50,18 @@ impl Switch {
 
     /// Reads a bounded amount from other hosts, and returns whether more may be waiting.
     pub fn read_wires(&mut self) -> bool {
-        let mut bytes = 0;
-        while bytes < BYTES_FROM_HOSTS {
+        let full = self.batch.bytes.len() + BYTES_FROM_HOSTS;
+        for _ in 0..FRAMES_PER_SOCKET {
             let Some((host, frame)) = self.wires.receive() else { return false };
             let now = nanos_now();
-            bytes += frame.len();
             match self.peers.receive(host, &frame, now) {
                 Ok(messages) => {
                     messages.into_iter().for_each(|it| self.take_message(host, it, now))
                 }
                 Err(_) => self.health.malformed += 1,
+            }
+            if self.batch.bytes.len() >= full {
+                break;
             }
         }
         true
@@ -161,7 +163,7 @@ impl Switch {
     fn take_message(&mut self, from: usize, message: Message, now: Nanos) {
         match message {
             Message::Down(packets) => {
-                for Downstream { from, to, stamp, arrivals, payload } in packets {
+                for Downstream { from, to, stamp, arrivals, payload, .. } in packets {
                     if let Some(stamp) = stamp.filter(|_| to.ip().is_multicast()) {
                         self.consoles.group_stats.packet(Flow::of(from, to), stamp);
                     }
@@ -194,7 +196,7 @@ impl Switch {
                     .into_iter()
                     .for_each(|(flow, link)| self.subscriptions.remove(flow, (form, from, link)));
             }
-            Message::Alive { .. } | Message::Demand(_) => {}
+            Message::Keys(_) | Message::Alive { .. } | Message::Demand(_) => {}
         }
     }
 }

@@ -132,6 +132,11 @@ impl Switch {
             start_up(&mut self.upstream, &self.fabric, packet);
         }
         self.spread_interest();
+        let is_sent_here =
+            |it: &Packet| it.origin == Origin::LocalEdge && it.to.ip().is_multicast();
+        if self.batch.packets.iter().any(is_sent_here) {
+            self.peers.share_keys();
+        }
         self.route_down();
         let read_until = self.unread_from.take().map_or(began, |from| from.min(began));
         for (host, report) in self.tallies.take_due(now, read_until) {
@@ -384,5 +389,6 @@ fn for_peers(batch: &Batch, packet: &Packet, first: usize) -> Downstream {
             .map(|arrival| (arrival.link, arrival.moment))
             .collect(),
         payload: Bytes::copy_from_slice(batch.payload(packet)),
+        is_stub: false,
     }
 }
