@@ -22,6 +22,8 @@ Compilers shared the cores, so these single runs tell causes apart and are no be
 
 **Probes were not what made refusing dear.** An edge with 3,091 consoles that refused all others handled 8,000 packets a second, and its profile was one of sessions and unicast. Consoles that it had admitted just before it shut were refused their joins, and each got 1 Mbit/s of blocks for as long as it stayed shut. That now lasts only while its own consoles really fill it.
 
+**The lockout of 25.9 s was not the edges'.** This one was only read. The lab counts from when the operator *asks* until a console *reads* its last packet, and the bound of 25 s runs from the commit to the last packet's sending. That run's fabric was seconds late, and no packet opened under a key from after a lockout.
+
 ## The design
 
 A shard counts its *duty*, which is the time that goes to work which can't be put off. It may spend 85% of its time so, and can save or owe 0.15 s of that.

@@ -621,3 +621,4 @@ Each entry says how a bug showed, what caused it, what was tried and what the fi
 | [1860](bug-1860-lost-try-counted-a-download-twice.md) | Beside an edge of 0.6, a lost try counted a download twice |
 | [1880](bug-1880-save-was-appended-to.md) | On another user's exFAT, a save got a build's bytes after its own |
 | [1861](bug-1861-old-edges-ignored-new-probes.md) | Edges of 0.6 ignored newer consoles' probes |
+| [1862](bug-1862-holders-heard-late-of-a-jams-end.md) | Holders of passes heard late that a jam had ended |

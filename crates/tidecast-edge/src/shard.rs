@@ -29,9 +29,10 @@ const WAKE_INTERVAL: Duration = Duration::from_millis(2);
 /// Shards give way to an edge's other threads, so consoles can't crowd out channels, heartbeats
 /// or the log. This much niceness gives a shard a quarter of a core that it shares.
 const SHARD_NICENESS: i32 = 5;
-/// A turn reads up to this many batches while it sheds all that is in them. Shedding takes a tenth of
-/// the time that answering does, and a shard that never got past the stale ones would hear nobody.
-const SHED_BATCHES: usize = 16;
+/// A turn reads on until it has this many datagrams, while it sheds all of them. Shedding takes a tenth of the time
+/// that answering does, and a shard that never got past the stale ones would hear nobody. Its server keeps only so
+/// many passes and probes for the next turn.
+const SHED_AT_ONCE: u32 = 1024;
 /// Datagrams that may wait to be passed from one shard to another.
 const STRAYS: usize = 1024;
 
@@ -159,7 +160,7 @@ impl<S: Service, W: Surroundings> Shard<S, W> {
                 socket.gather(earliest);
             }
             let mut deadline = self.server.poll_timeout().max(earliest);
-            for _ in 0..SHED_BATCHES {
+            while turn.other_packets < SHED_AT_ONCE {
                 let mut has_fresh = false;
                 socket.receive(std::mem::take(&mut deadline), &mut |datagram| {
                     let is_fresh = load.note_wait(now() - datagram.arrived);

@@ -37,6 +37,8 @@ const SLOW_GAP: Range<Duration> = Duration::from_millis(1600)..Duration::from_mi
 const BACK_OFF: (u32, u32) = (4, 3);
 /// With no edge, it asks how its links are at least this often. Keys and tickets bring that word sooner.
 const NEWS_GAP: Duration = Duration::from_secs(11);
+/// Only that word ends its circuit breaker's trip, so it then asks about as often as an edge reminds its own consoles.
+const JAMMED_GAP: Range<Duration> = Duration::from_millis(2000)..Duration::from_millis(3000);
 /// The gap between two pieces of the hash list or of a token, and between two early reports. Edges allow that
 /// beside its keys. For hashes it doubles with each request that has no answer, up to so many times.
 const PIECE_GAP: (Duration, u32) = (Duration::from_millis(300), 3);
@@ -358,11 +360,11 @@ impl PassHolder {
             (_, None) => None,
             // Its probes will find an edge that returns.
             _ if dialer.is_outage() => None,
+            (None, Some(lost)) if lacks.is_jammed => Some(lost + self.within(JAMMED_GAP)),
             (None, Some(lost)) => Some(lost + NEWS_GAP),
             _ if self.has_news => Some(Time::default()),
-            (Some((_, answered)), _) if lacks.has_data || lacks.is_jammed => {
-                Some(answered + NEWS_GAP)
-            }
+            (Some((_, answered)), _) if lacks.is_jammed => Some(answered + self.within(JAMMED_GAP)),
+            (Some((_, answered)), _) if lacks.has_data => Some(answered + NEWS_GAP),
             // A relay may be about to come back, or a layer to open.
             (Some((_, answered)), _) => Some(
                 answered + NEWS_GAP.min(PATIENCE * (1 << self.fruitless.saturating_sub(1).min(3))),

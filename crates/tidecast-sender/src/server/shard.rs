@@ -36,8 +36,8 @@ const HANDSHAKE_BYTES: usize = 1200;
 /// this often, with bursts of up to the second. The others' consoles learn why from their probes.
 const BARE_REFUSAL_COST: (Duration, Duration) =
     (Duration::from_millis(1), Duration::from_millis(250));
-/// The most key passes that wait for the next turn, which is as many datagrams as a turn reads, and the most probes.
-const MAX_PASSES: usize = 1024;
+/// The most key passes that wait for the next turn, and the most probes. A turn seldom reads half as many datagrams.
+const MAX_PASSES: usize = 2048;
 /// A relay's handshake is taken this often however busy the shard is, with bursts of up to the second. Without its
 /// lease a relay serves nobody.
 const RELAY_COST: (Duration, Duration) = (Duration::from_millis(5), Duration::from_millis(500));
@@ -344,7 +344,7 @@ impl<S: Service> Server<S> {
 
     /// Returns whether there was room for it.
     fn take_probe(&mut self, from: SocketAddr, probe: Probe, is_fresh: bool) -> bool {
-        let has_room = self.probes.len() < 2 * MAX_PASSES;
+        let has_room = self.probes.len() < MAX_PASSES;
         self.probes.extend(has_room.then_some((from, probe, is_fresh)));
         has_room
     }

@@ -205,9 +205,8 @@ fn they_queue_with_probes_alone_while_their_channels_bring_blocks() {
         assert!(handshakes == 0 && probes <= 400, "{handshakes} and {probes}");
     }
 }
-/// A known issue.
+
 #[test]
-#[should_panic(expected = "they were idle")]
 fn they_return_to_their_channels_after_a_dip_has_opened_their_breakers() {
     let mode = Mode::Measured { until: Duration::from_secs(60) };
     let mut scenario = Scenario { symmetric: true, mode, ..takeover(10) };
