@@ -60,6 +60,7 @@ it is. Commit 400fe04 is version 0.1.0. The carousel is whole for the last time 
 | [Slow leaves](slow-leaves.md) | What does it do when a leave takes 2 s? |
 | [Console planner](console-planner.md) | Which channels does it join, and when? |
 | [Last blocks](last-blocks.md), [Small gaps](small-gaps.md) | When is unicast worth more than waiting for a channel? |
+| [Outlines](outlines.md) | How does a console prove 48 GB with 63 kB from its edge? |
 | [Unicast congestion control](unicast-congestion-control.md) | Which controller runs on its QUIC connection? |
 | [Reordered unicast](reordered-unicast.md) | How does QUIC fill a path that reorders? |
 | [File sink](file-sink.md) | How does a download resume safely? |

@@ -276,6 +276,7 @@ impl Session {
                 obstacle: None,
                 path: false_path(),
             }),
+            12 if number % 2 == 1 => Request::Outline { from: number as u32 },
             12 => Request::Hashes { from: number as u32 },
             13 | 14 => Request::Fetch(vec![last_block; 40]),
             15 => Request::Fetch(vec![number as u32]),

@@ -168,6 +168,17 @@ fn those_that_lack_the_hash_list_finish_while_the_fleet_is_still_full() {
     assert_eq!(held_up(Scenario { length: 7_000_000, ..takeover(6) }), 0);
 }
 
+#[test]
+fn a_pass_brings_the_outline_of_a_title_with_several_generations() {
+    let (full, mode) =
+        (Duration::from_secs(400), Mode::Measured { until: Duration::from_secs(400) });
+    let mut it = Scenario { length: 51_000_000, mode, ..takeover(6) };
+    it.faults.iter_mut().for_each(|fault| fault.lasts = full);
+    let outcome = run(&it, false).unwrap();
+    assert!(keys_by_pass(&outcome) > 0 && outcome.breaches.is_empty(), "{:?}", outcome.breaches);
+    assert!(outcome.took.iter().all(|took| took.is_some_and(|it| it < full)), "{:?}", outcome.took);
+}
+
 /// A generation that was spoiled is otherwise left to unicast, like a large title's last blocks.
 #[test]
 fn their_channels_bring_the_blocks_that_unicast_would() {
