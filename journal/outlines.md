@@ -35,8 +35,6 @@ These are the bytes, with headers, that a real `get` of a folder of 640 MB took 
 | On a relay | 174,418 | 17,272 | Handshakes and tickets |
 | On channels, with no relay | 442,308 | 287,927 | Also the block that has the manifest |
 
-One list of the two went by not asking, and most of the other by the outline. A home on a relay lost both by not asking.
-
 The simulation gives the causes at full length, by `real_length relay+line=940 calm+line=940 --scale 1 --first-seed 7300 --seeds 3 --each`. It has no manifest.
 
 | 48 GB at 940 Mbit/s | Large packets | Small packets |
@@ -61,6 +59,11 @@ The second copy costs about 0.1 s a GB. A wrong span also fails the others under
 I expected the first byte to come sooner, since an edge sends the list before any block. At this length no gain shows. For 48 GB the list took half a second of a line of 25 Mbit/s, by arithmetic.
 
 An install that was stopped half way took 365 to 372 MB more, whether the old or the new program began or ended it.
+
+## What went wrong
+
+A download that held the title's last block seemed to have rows, since the zeros that fill its last row counted as received. So the manifest's download still took an outline, and the real runs above include that.
+A test that expected no hashes without channels showed it. My first two guesses were that the test had miscounted the generations, and that the machine was too busy.
 
 ## What is left
 

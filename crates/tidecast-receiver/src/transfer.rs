@@ -230,7 +230,7 @@ impl Transfer {
     /// Tells the application which generations to decode, and gets the list that proves them.
     fn hand_over(&mut self, now: Time, allowed: Allowed, outbox: &mut Outbox) {
         let from = (allowed.hashes_from * self.layout.length() as f64) as u64;
-        let is_due = self.ledger.received_bytes() > self.ledger.proven_bytes().max(from);
+        let is_due = self.ledger.has_rows() && self.ledger.received_bytes() > from;
         let is_needed = allowed.hashes || is_due || !self.ledger.ready.is_empty();
         if outbox.connected && is_needed && allowed.cap_bps != Some(0) {
             let list = self.fetches.ask_for_hashes(outbox);

@@ -212,6 +212,11 @@ impl Ledger {
         self.received_bytes.clamp(self.proven_bytes(), self.layout.length())
     }
 
+    /// Whether it holds symbols that a decode will use. The zeros that fill the last row up are none.
+    pub fn has_rows(&self) -> bool {
+        self.received_bytes > self.proven_bytes().next_multiple_of(ROW_BYTES as u64)
+    }
+
     /// Counts a row in, if any of its symbols is needed.
     pub fn add_row(&mut self, row: &ReceivedRow) -> bool {
         let count = &mut self.generations[row.generation as usize];

@@ -61,8 +61,7 @@ impl DownloadState {
             return Some(Lacks { count_by: Some(self.last_report.as_ref()?.until), ..lacks });
         }
         let channel = membership.granted();
-        let has_rows = ledger.received_bytes() > ledger.proven_bytes();
-        let needs_hashes = self.has_only_pass && has_rows && self.cap_bps != Some(0);
+        let needs_hashes = self.has_only_pass && ledger.has_rows() && self.cap_bps != Some(0);
         Some(Lacks {
             has_data: self.has_data(now),
             is_jammed: breaker.is_open(),
