@@ -17,6 +17,7 @@ use crate::backlog::Backlog;
 use crate::control::Wishes;
 use crate::diagnosis::Diagnosis;
 use crate::disk_speed::speed_of;
+use crate::home::Home;
 use crate::intake::Intake;
 use crate::last_report;
 use crate::line::{Claim, Grant, Place, TINY_BYTES};
@@ -36,8 +37,6 @@ const IDLE: Duration = Duration::from_secs(2);
 const LONG_SLEEP: Duration = Duration::from_secs(60);
 /// How often a download that waits to connect looks whether another's slot has run out.
 const SLOT_POLL: Duration = Duration::from_millis(250);
-/// How often it looks whether another router now leads to its edge, as when a cable replaces Wi-Fi.
-const ROUTER_LOOKUP: Duration = Duration::from_secs(2);
 
 /// Whether the process's last download needed HTTPS. The next then does not wait for UDP to fail.
 pub(crate) static WAS_TUNNELLED: AtomicBool = AtomicBool::new(false);
@@ -76,8 +75,7 @@ pub(crate) struct Driver<'a> {
     events_to_refusal: usize,
     /// Groups to join for these sources, or to leave, once the socket is not being read.
     memberships: Vec<(SocketAddr, Option<Vec<IpAddr>>)>,
-    /// The edge that it has connected to, and when to look up the router toward that.
-    router_lookup: Option<(IpAddr, Time)>,
+    home: Home,
     buffer: Vec<u8>,
     outcome: Option<Result<Layout, Error>>,
 }
@@ -129,7 +127,7 @@ impl<'a> Driver<'a> {
             events_waiting,
             events_to_refusal: 0,
             memberships,
-            router_lookup: None,
+            home: Home::default(),
             buffer,
             outcome,
         }
@@ -144,6 +142,7 @@ impl<'a> Driver<'a> {
         self.transmit(&mut socket);
         socket.flush();
         let client = self.client;
+        self.home.remember(&client);
         let (progress, time) = (client.progress(), client.time_spent());
         let dropped_packets = client.dropped_packets();
         last_report::close(client, socket, self.streams);
@@ -180,6 +179,7 @@ impl<'a> Driver<'a> {
                 self.resolver.look_up();
             }
             self.client.learn_edges(now(), self.resolver.poll(now(), self.is_searching));
+            self.resolver.take_spare().into_iter().for_each(|it| self.client.know_of_edge(it));
             if self.events_to_refusal > 0 {
                 self.client.prolong_wait_for_token(now());
             }
@@ -189,7 +189,7 @@ impl<'a> Driver<'a> {
                 self.pass_on(Event::Progress(progress));
             }
             self.change_memberships(socket);
-            self.follow_router(socket);
+            self.home.look(now(), socket, &mut self.client);
             if let Some(cause) = self.diagnosis.review(now(), || socket.multicast_path()) {
                 self.client.report_no_multicast(&cause);
                 self.tell(Event::NoMulticast(cause));
@@ -420,7 +420,7 @@ impl<'a> Driver<'a> {
                 self.is_searching = false;
                 WAS_TUNNELLED.store(self.client.is_tunnelled(), Relaxed);
             }
-            Event::Connected(edge) => self.router_lookup = Some((edge.ip(), now())),
+            Event::Connected(edge) => self.home.connected(now(), edge.ip()),
             Event::Rerouted(route) => self.diagnosis.rerouted(route),
             Event::Waiting(Wait::NoAnswer { .. } | Wait::NoHandshake) => self.is_searching = true,
             _ => {}
@@ -518,13 +518,6 @@ impl<'a> Driver<'a> {
         if let Some(speed) = speed {
             self.backlog.set_slow_disk(speed.is_slow);
             self.client.set_disk_speed(speed);
-        }
-    }
-
-    fn follow_router(&mut self, socket: &Socket) {
-        if let Some((edge, due)) = self.router_lookup.as_mut().filter(|(_, due)| *due <= now()) {
-            self.client.set_router(socket.router_toward(*edge));
-            *due = now() + ROUTER_LOOKUP;
         }
     }
 

@@ -14,6 +14,7 @@ mod download;
 mod driver;
 mod expiry;
 mod file_sink;
+mod home;
 #[doc(hidden)]
 pub mod index_mark;
 mod intake;
@@ -21,6 +22,7 @@ mod last_report;
 #[doc(hidden)]
 pub mod lease;
 mod line;
+mod line_memories;
 mod long_call;
 mod mirror;
 #[doc(hidden)]
@@ -70,8 +72,8 @@ pub use sink::{BlockReader, Sink, SinkError, SpanWriter, open_old_version};
 pub use tidecast_net::{Sockets, run_watchdog, use_watchdog};
 pub use tidecast_profile::{ConsoleProfile, EdgeAddress, InvalidProfile, LoadError};
 pub use tidecast_receiver::{
-    Event, MirrorFault, NoMulticast, PathEstimate, Progress, Route, Supplier, TimeSpent, Tokens,
-    Wait,
+    Event, MirrorFault, NoMulticast, PathEstimate, Progress, Route, Slowness, Supplier, TimeSpent,
+    Tokens, Wait,
 };
 #[doc(hidden)]
 pub use tidecast_receiver::{Fallback, Way};

@@ -8,6 +8,7 @@ use std::net::{SocketAddr, ToSocketAddrs};
 use std::sync::mpsc::{self, Receiver, Sender};
 use std::time::Duration;
 
+use rand::seq::IndexedRandom;
 use tidecast_net::{Network, Waker, has_route};
 use tidecast_profile::{ConsoleProfile, EdgeAddress};
 use tidecast_threads::{Stack, spawn};
@@ -33,6 +34,7 @@ pub(crate) struct Resolver {
     /// When the client got the first family's.
     first_given: Option<Time>,
     is_ipv6_first: bool,
+    has_given_spare: bool,
     /// Whether the last lookup could not be started.
     pub lacks_thread: bool,
 }
@@ -66,6 +68,7 @@ impl Resolver {
             first_found,
             first_given,
             is_ipv6_first,
+            has_given_spare: false,
             lacks_thread: false,
         }
     }
@@ -89,6 +92,16 @@ impl Resolver {
             gives_both || address.is_ipv6() == self.is_ipv6_first
         };
         self.found.extract_if(.., is_due).map(|(_, address)| address).collect()
+    }
+
+    /// Once, one of the other family's addresses, for the client to try if the first family is slow.
+    pub fn take_spare(&mut self) -> Option<SocketAddr> {
+        if self.has_given_spare || self.first_given.is_none() {
+            return None;
+        }
+        let (_, spare) = *self.found.choose(&mut rand::rng())?;
+        self.has_given_spare = true;
+        Some(spare).filter(|it| !self.checks_routes || has_route(it.ip()))
     }
 
     /// When to poll again, if the client is still searching by then. An answer wakes the socket.

@@ -328,6 +328,7 @@ impl Object {
                 state.hindrance.take().is_some() || progress.proven_bytes != last.proven_bytes
             }),
             Event::NoMulticast(cause) => tracing::warn!(title, %cause, "no multicast arrives"),
+            Event::Slow(cause) => tracing::info!(title, %cause, "a title comes slowly"),
             Event::Rerouted(route) => tracing::info!(title, %route, "channels come by another route"),
             Event::TokenExpiring { left } => tracing::warn!(?left, "the token is about to expire"),
             event => _ = self.state.send_if_modified(|state| state.hear(&event)),

@@ -14,7 +14,7 @@ use rustix::time::{ClockId, clock_gettime};
 use tidecast_wire::time::Time;
 
 pub use kernel::{KernelSockets, has_route, own_addresses, run_watchdog, use_watchdog};
-pub use socket::{Datagram, MulticastPath, Socket, SocketCounters};
+pub use socket::{Datagram, MulticastPath, NetworkId, Socket, SocketCounters};
 pub use tidecast_profile::{Attachment, Network};
 pub use tidecast_udp::{self as udp, Waker};
 pub use transport::{Sockets, Transport};

@@ -8,6 +8,10 @@ use tidecast_wire::time::Time;
 use crate::deadline::Deadline;
 use crate::{Transport, Waker, now};
 
+/// Tells one network from another, by the interface and the router that lead out of it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct NetworkId(pub String);
+
 /// A datagram socket that can join source-specific groups. It belongs to one thread.
 pub struct Socket {
     /// It comes first, so that it is dropped before the descriptor is closed.
@@ -160,6 +164,11 @@ impl Socket {
     /// The first router on the way to `host`, with no port. A host on this machine or subnet has none.
     pub fn router_toward(&self, host: IpAddr) -> Option<SocketAddr> {
         self.transport.router_toward(host)
+    }
+
+    /// The network by which `host` is reached. A host on this machine has none.
+    pub fn network_toward(&self, host: IpAddr) -> Option<NetworkId> {
+        self.transport.network_toward(host)
     }
 
     /// Asks the system about the way that multicast takes here.

@@ -76,6 +76,10 @@ pub trait Transport: Send {
     fn router_toward(&self, _host: IpAddr) -> Option<SocketAddr> {
         None
     }
+    /// See [`Socket::network_toward`].
+    fn network_toward(&self, _host: IpAddr) -> Option<crate::NetworkId> {
+        None
+    }
     /// See [`Socket::multicast_path`].
     fn multicast_path(&self) -> MulticastPath {
         MulticastPath::default()

@@ -22,9 +22,11 @@ use crate::download::{DownloadState, Settings};
 use crate::event::{Event, NoMulticast, Progress, TimeSpent};
 use crate::https::{StreamCommand, StreamId, Streams, Tunnels};
 use crate::outbox::Output;
+use crate::path::LineMemory;
 use crate::policy::{DiskSpeed, LineUse, Turn};
 use crate::relay_link::RelayLink;
 use crate::token::{GuessLife, Tokens};
+use crate::ways::{Way, Ways};
 
 /// What a [`Client`] downloads, from where, and as whom.
 pub struct Config {
@@ -64,6 +66,7 @@ pub struct Client {
     relay: RelayLink,
     tunnels: Tunnels,
     streams: Streams,
+    ways: Ways,
     /// When the download next has something to do.
     due: Time,
 }
@@ -92,6 +95,7 @@ impl Client {
             relay: RelayLink::new(tls.clone(), rng.random()),
             tunnels: Tunnels::new(tls, server_name, rng.random()),
             streams: Streams::default(),
+            ways: Ways::default(),
             due: now,
         }
     }
@@ -101,6 +105,7 @@ impl Client {
     /// sent its datagrams, and pass what comes of it to [`Self::handle_connected`] and [`Self::handle_stream`].
     pub fn allow_https(&mut self, doubts_udp: bool) {
         (self.streams.are_allowed, self.tunnels.doubts_udp) = (true, doubts_udp);
+        self.ways.has_https = true;
     }
 
     /// Whether it last reached an edge over HTTPS.
@@ -116,17 +121,41 @@ impl Client {
 
     /// Adds edges to try, such as those that a host name has turned out to stand for.
     pub fn learn_edges(&mut self, now: Time, edges: Vec<SocketAddr>) {
-        if !edges.is_empty() {
+        if let Some(&edge) = edges.last() {
+            self.ways.know_of(edge);
             self.download.learn_edges(edges);
             self.connections.obey(now, &mut self.download);
         }
+    }
+
+    /// Names an edge in the other address family, which it tries if its own brings far too little.
+    pub fn know_of_edge(&mut self, edge: SocketAddr) {
+        self.ways.know_of(edge);
     }
 
     /// Says which router leads to its edge, so that it can look for a repeater there. The port is
     /// ignored. Call it at each [`Event::Connected`].
     pub fn set_router(&mut self, mut router: Option<SocketAddr>) {
         router.iter_mut().for_each(|router| router.set_port(tidecast_amt::PORT));
-        self.download.router = router;
+        self.download.home.router = router;
+    }
+
+    /// Starts from what an earlier download on this network found, which spares the line a climb.
+    /// It counts only before the first channel is joined.
+    pub fn recall_line(&mut self, memory: Option<LineMemory>) {
+        self.download.home.memory = memory;
+    }
+
+    /// What to give the next download on this network, if this one has measured the line.
+    pub fn line_memory(&self) -> Option<LineMemory> {
+        self.download.line_memory()
+    }
+
+    /// Says whether the system now speaks IGMPv2 or MLDv1. Routers may ignore its leaves then, so it
+    /// keeps the layers that it has until a join works again. Call it every second or so.
+    pub fn set_old_querier(&mut self, now: Time, is_present: bool) {
+        let since = &mut self.download.home.old_querier;
+        *since = is_present.then(|| since.unwrap_or(now));
     }
 
     /// Takes in why no multicast comes, which its edge counts for the operator.
@@ -199,7 +228,13 @@ impl Client {
         };
         connections.obey(now, download);
         connections.dial(now, download);
+        let is_tunnelled = self.tunnels.doubts_udp;
+        let way = connections.settled_edge().map(|edge| Way { edge, is_tunnelled });
+        if let Some(edge) = self.ways.review(now, way.zip(download.yield_of_way())) {
+            connections.move_to(now, edge);
+        }
         if self.streams.are_allowed {
+            self.tunnels.is_preferred = self.ways.prefers_tunnel();
             self.tunnels.run(now, connections, &mut self.streams);
             download.note_tunnel(self.tunnels.doubts_udp);
         }

@@ -33,6 +33,7 @@ use self::last_report::LastReport;
 use crate::blocks::Holdings;
 use crate::edge_fault::{EdgeFault, check_channel_status};
 use crate::event::{Event, Progress, TimeSpent, Wait};
+use crate::home::Home;
 use crate::outbox::{Command, Outbox, Output};
 use crate::policy::{DiskSpeed, LineUse, Wanted};
 use crate::release::ReleaseWait;
@@ -126,8 +127,7 @@ pub struct DownloadState {
     /// What the application was last told of its wait, and when.
     told: Option<(Wait, Time)>,
     dropped_packets: u64,
-    /// Where the home's router would have a repeater.
-    pub(crate) router: Option<SocketAddr>,
+    pub(crate) home: Home,
     tunnelled_packet: Vec<u8>,
 }
 
@@ -173,7 +173,7 @@ impl DownloadState {
             congested_at: now,
             told: None,
             dropped_packets: 0,
-            router: None,
+            home: Home::default(),
             tunnelled_packet: Vec::new(),
         }
     }
@@ -569,7 +569,7 @@ impl DownloadState {
             hashes_from: self.hashes_from(),
             cap_bps: self.cap_bps,
             paused: self.paused || self.cap_bps == Some(0),
-            router: self.router,
+            home: self.home,
             fetches: has_relay || self.outbox.may_ask(),
         };
         let waited = self.waited(now);

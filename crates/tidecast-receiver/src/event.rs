@@ -9,7 +9,7 @@ use tidecast_wire::allowance::Allowance;
 use tidecast_wire::ids::ChannelId;
 use tidecast_wire::keys::ChannelKey;
 use tidecast_wire::product::Lineage;
-use tidecast_wire::reception::Obstacle;
+use tidecast_wire::reception::{Obstacle, Slowness};
 use tidecast_wire::refusal::Refusal;
 use tidecast_wire::time::Time;
 
@@ -49,6 +49,8 @@ pub enum Event {
     NoMulticast(NoMulticast),
     /// Channels now come by this route. Until the first such event, they come natively.
     Rerouted(Route),
+    /// For some seconds it has brought far less than its line could. It comes again only for another cause.
+    Slow(Slowness),
     /// What the fleet says of a build whose index states no product. An install acts on it.
     #[doc(hidden)]
     Lineage(Lineage),

@@ -13,6 +13,7 @@ mod download;
 mod edge_fault;
 mod event;
 mod fallback;
+mod home;
 mod https;
 mod link_news;
 mod link_part;
@@ -31,6 +32,7 @@ pub mod summary;
 mod token;
 mod transfer;
 mod tuning;
+mod ways;
 
 pub use blocks::Holdings;
 pub use client::{Client, Config};
@@ -45,9 +47,11 @@ pub use event::{
 pub use fallback::{Fallback, Way};
 pub use https::{StreamCommand, StreamId};
 pub use outbox::{Command, Failure, Output};
+pub use path::LineMemory;
 pub use policy::{DiskSpeed, LineUse, ROWS_IN_MEMORY, Turn};
 #[doc(hidden)]
 pub use relay_link::relay_tls;
 pub use tidecast_quic::Transmit;
 pub use tidecast_wire::code::Decoded;
+pub use tidecast_wire::reception::Slowness;
 pub use token::{RENEWAL_WAIT, Tokens};

@@ -5,12 +5,14 @@ use tidecast_wire::message::ChannelStatus;
 use tidecast_wire::time::Time;
 
 use crate::link_part::LinkPart;
+use crate::path::Monitor;
 use crate::policy::{LinkWord, Menu};
-use crate::tuning::{DOUBT, HEAVY_LOSS};
+use crate::tuning::{DOUBT, HEAVY_LOSS, ROUND};
 
+#[derive(Default)]
 pub(crate) struct SharedLinks {
-    /// Whether advice has come since the last turn.
-    has_news: bool,
+    /// Whether it has taken in the latest advice.
+    is_current: bool,
     pub part: LinkPart,
     /// Until when the edge has told the console to hold off.
     pub held_until: Time,
@@ -20,13 +22,8 @@ pub(crate) struct SharedLinks {
 }
 
 impl SharedLinks {
-    pub fn new() -> Self {
-        let (part, held_until, starved_until, last_turn) = Default::default();
-        Self { has_news: true, part, held_until, starved_until, last_turn }
-    }
-
     pub fn note_advice(&mut self) {
-        self.has_news = true;
+        self.is_current = false;
     }
 
     pub fn is_full(&self) -> bool {
@@ -38,30 +35,30 @@ impl SharedLinks {
         now < self.starved_until
     }
 
-    /// The word for this turn, where `menu` has every layer.
+    /// The word for this turn, where `menu` has every layer. It takes the links' part out of the `monitor`.
     pub fn word(
         &mut self,
         now: Time,
         menu: Menu,
-        status: &ChannelStatus,
-        channel: ChannelIndex,
+        (status, channel): (&ChannelStatus, ChannelIndex),
+        monitor: &mut Monitor,
     ) -> LinkWord {
-        let (advice, open) = (status.advice, status.open(channel));
+        let (advice, mut troubled_since) = (status.advice, None);
         self.last_turn = now;
-        if std::mem::take(&mut self.has_news) {
-            self.part = LinkPart::new(now, &advice);
+        if !std::mem::replace(&mut self.is_current, true) {
+            let before = std::mem::replace(&mut self.part, LinkPart::new(now, &advice));
+            let began = self.part.during.start.max(now - ROUND);
+            troubled_since = self.part.exceeds(now, &before).then_some(began);
+            monitor.leave_out(self.part.clone());
         }
-        let loss = self.part.loss;
-        if advice.lower_effort && self.is_full() && loss > HEAVY_LOSS {
+        if advice.lower_effort && self.is_full() && self.part.loss > HEAVY_LOSS {
             self.starved_until = now + DOUBT;
         }
         LinkWord {
-            open_bps: menu.rate(open & menu.open()),
-            is_short: !menu.open().without(open).is_empty(),
+            is_short: !menu.open().without(status.open(channel)).is_empty(),
             is_full: self.is_full(),
-            loss,
             is_crowded: advice.is_crowded,
-            lower_effort: advice.lower_effort,
+            troubled_since,
         }
     }
 }

@@ -11,20 +11,20 @@ mod steering;
 #[cfg(feature = "summaries")]
 mod summary;
 
-use std::net::SocketAddr;
 use std::time::Duration;
 
 use tidecast_wire::catalogue::Plan;
 use tidecast_wire::ids::BlockIndex;
 use tidecast_wire::layout::Layout;
 use tidecast_wire::message::{ChannelStatus, MAX_FETCHES, Offer};
-use tidecast_wire::reception::Obstacle;
+use tidecast_wire::reception::{Obstacle, Slowness};
 use tidecast_wire::time::Time;
 
 use crate::account::Account;
 use crate::blocks::{Fetches, Holdings, Ledger};
 use crate::breaker::Breaker;
 use crate::event::PathEstimate;
+use crate::home::Home;
 use crate::membership::Membership;
 use crate::outbox::{Outbox, Output};
 use crate::path::{Gateway, Monitor, Pauses};
@@ -49,6 +49,8 @@ pub(crate) struct Transfer {
     route_clear_at: Time,
     pub choice: choosing::Choice,
     rate: RateController,
+    /// Whether rate control has been offered what an earlier download found.
+    has_recalled: bool,
     head_start: Option<HeadStart>,
     pub breaker: Breaker,
     pub links: SharedLinks,
@@ -61,6 +63,7 @@ pub(crate) struct Transfer {
     /// The room for wanted blocks that comes on top of the layers.
     extra_bps: f64,
     estimate: PathEstimate,
+    told_cause: Option<Slowness>,
     next_turn: Time,
     /// By when it has asked to be run again, to watch its channel.
     next_look: Option<Time>,
@@ -87,8 +90,7 @@ pub(crate) struct Allowed {
     pub cap_bps: Option<u64>,
     pub paused: bool,
     pub fetches: bool,
-    /// Where the home's router would have a repeater.
-    pub router: Option<SocketAddr>,
+    pub home: Home,
 }
 
 impl Transfer {
@@ -112,9 +114,10 @@ impl Transfer {
             choice: Default::default(),
             route_clear_at: now,
             rate: RateController::new(now, slowest, layout.packet_bits() as f64),
+            has_recalled: false,
             head_start: None,
             breaker: Breaker::default(),
-            links: SharedLinks::new(),
+            links: SharedLinks::default(),
             account,
             spare_rows: Vec::new(),
             is_by_unicast: false,
@@ -122,6 +125,7 @@ impl Transfer {
             lent_bps: 0.0,
             extra_bps: 0.0,
             estimate: PathEstimate::default(),
+            told_cause: None,
             next_turn: now,
             next_look: None,
             obstacle: None,
@@ -199,10 +203,11 @@ impl Transfer {
                 self.fetches.sources.ask(now, outbox);
             }
             self.fetches.set_cap(allowed.cap_bps.map(|_| self.unicast_cap(allowed)), outbox);
-            self.account_for(now, outbox);
             if let Some(channel) = self.membership.granted_mut() {
                 channel.sampler.switch(self.status.advice.is_witness);
             }
+            let is_capped = cap(allowed) < self.line_bps();
+            self.account_for(now, allowed.paused || is_capped || !wanted.has_line(), outbox);
         }
         // Where packets are handed over seldom, a look between two batches would learn nothing.
         let delay = self.membership.read_delay.delay;

@@ -41,6 +41,8 @@ pub const DOUBLING: f64 = 2.1;
 /// Past what a line is known to carry, a step adds no more than this, so that it is undone before its
 /// queue reaches 100 ms. It allows two layers in a row, such as 31 and 16 Mbit/s after 31.
 pub const GENTLE_STEP: f64 = 0.52;
+/// With slow leaves, a swap of layers that keeps a probe gentle may cost so many seconds of the line.
+pub const SWAP_WASTE: f64 = 0.6;
 /// Each step of a first climb may last this share of that time, to wait out a token bucket.
 pub const STEP_SHARE: f64 = 0.001;
 /// A line is full once it carries less than this share.
@@ -81,12 +83,16 @@ pub const FOLLOW_OFFSET: [f64; 2] = [0.003, 0.08];
 
 /// What a console keeps of its line beside another download.
 pub const FAIR_SHARE: f64 = 0.51;
+/// A download that remembers its line starts on at least this share of it, which a busy line has no room for.
+pub const OPENING: f64 = 0.3;
+/// Below a crowded link, word of that link's trouble comes within this long.
+pub const WORD_DELAY: Duration = millis(1200);
 /// More cuts than this, with no long calm between them, are the work of another download.
 pub const CUTS: u32 = 2;
 /// A console that overfills its line gets at least this share of it, whatever else is on it. It
 /// takes as much while it looks for the least delay. At 0.7, Reno refills the queue before it has emptied.
 pub const LEAST_SHARE: f64 = 0.2;
-/// The consoles of a link that overflows lower their ceiling this often. It outlasts a slow leave.
+/// Whatever a change of layers does to a line has shown within this long, which outlasts a slow leave.
 pub const ROUND: Duration = millis(2800);
 /// Loss past this is more than another download causes, and behind a queue it is an overload.
 pub const HEAVY_LOSS: f64 = 0.3;

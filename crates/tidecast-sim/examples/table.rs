@@ -26,6 +26,9 @@ struct Options {
     /// Play the rows that have targets, and print those and the ledgers.
     #[arg(long)]
     targets: bool,
+    /// Add this word to each row's case, such as `remembers`.
+    #[arg(long, value_name = "WORD", conflicts_with = "show")]
+    with: Option<String>,
     /// Print where each row's time went, by kind of home.
     #[arg(long)]
     ledgers: bool,
@@ -104,6 +107,9 @@ impl Options {
         }
         let most = self.seeds.map_or(u64::MAX, NonZero::get);
         for row in &mut rows {
+            if let Some(word) = &self.with {
+                row.case = format!("{}+{word}", row.case).parse()?;
+            }
             row.seeds = most.min(row.seeds * u64::from(self.times.get()));
         }
         Ok(rows)

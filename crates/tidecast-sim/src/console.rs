@@ -9,7 +9,7 @@ use rand::Rng;
 use rand::rngs::SmallRng;
 use tidecast_fabric::{DriveCounters, LineCounters, edge_address};
 use tidecast_quic::is_probe_or_answer;
-use tidecast_receiver::{Client, Config, Event, Failure, Output, Turn};
+use tidecast_receiver::{Client, Config, Event, Failure, LineMemory, Output, Turn};
 use tidecast_trust::FLEET_SERVER_NAME;
 use tidecast_wire::code::Decoded;
 use tidecast_wire::ids::BlockIndex;
@@ -30,6 +30,8 @@ use crate::{Breach, Cause, Firewall, Intake, Sabotage, Scenario, Trouble};
 
 /// How long a console's resolver gives its first address family before it adds the other.
 const HEAD_START: Duration = Duration::from_millis(1500);
+/// How often its driver asks the system whether it has heard an old querier.
+const QUERIER_CHECK: Duration = Duration::from_secs(1);
 
 pub(crate) struct Console {
     index: usize,
@@ -53,6 +55,10 @@ pub(crate) struct Console {
     pub short_decodes: usize,
     pub spoiled_decodes: usize,
     process: Option<Box<Client>>,
+    /// What its last process left on its disk.
+    memory: Option<LineMemory>,
+    /// When it next asks its system for the version of IGMP.
+    next_querier_check: Time,
     meddler: Option<Box<Meddler>>,
     /// When it learns the edges' IPv4 addresses, if it has dialled by IPv6 and had no answer.
     ipv4_due: Option<Time>,
@@ -87,6 +93,7 @@ pub(crate) struct Restraints {
     pub cut_off: bool,
     pub tokenless: bool,
     pub lacks_line: bool,
+    pub has_old_querier: bool,
     pub firewall: Option<Firewall>,
     pub cap_bps: Option<u64>,
     pub wanted: Vec<Range<u64>>,
@@ -129,6 +136,8 @@ impl Console {
             group_changes: 0,
             ipv4_due: None,
             process: None,
+            memory: scenario.customers[index].memory,
+            next_querier_check: Time::default(),
             meddler: meddling.map(|meddling| Meddler::new(meddling, &mut rng).into()),
             ports: 0,
             streams: Streams::default(),
@@ -171,6 +180,10 @@ impl Console {
         (cap_bps, self.restraints.paused || self.awaits_hashes || awaits_disk)
     }
 
+    pub fn line_memory(&self) -> Option<LineMemory> {
+        self.process.as_ref().map_or(self.memory, |client| client.line_memory())
+    }
+
     pub fn change_address(&mut self) {
         self.ports += 1;
         self.streams.forget();
@@ -203,6 +216,10 @@ impl Console {
         client.restrain(cap_bps, is_paused);
         if self.ipv4_due.take_if(|due| now >= *due).is_some() {
             client.learn_edges(now, (0..around.scenario.edges).map(edge_address).collect());
+        }
+        if now >= self.next_querier_check {
+            self.next_querier_check = now + QUERIER_CHECK;
+            client.set_old_querier(now, self.restraints.has_old_querier);
         }
         let waiting = Turn::Waiting { borrowed_bps: customer.rate_bps / 2 };
         client.set_turn(if self.restraints.lacks_line { waiting } else { Turn::default() });
@@ -296,6 +313,10 @@ impl Console {
             seed: self.rng.random(),
         };
         let mut client = Box::new(Client::new(around.now, config));
+        client.recall_line(self.memory);
+        if has_ipv6 {
+            client.know_of_edge(edge_address(self.index % around.scenario.edges));
+        }
         if around.scenario.https {
             client.allow_https(false);
         }
@@ -386,6 +407,7 @@ impl Console {
             Output::Finished(Ok(_)) => {
                 checks.trace(now, format_args!("console {index}: {:.2?}", client.time_spent()));
                 checks.finished(index);
+                self.memory = client.line_memory().or(self.memory);
                 self.line = line.counters();
                 let arrived = START + around.scenario.customers[index].arrives;
                 let finished = self.disk.as_mut().map(|disk| disk.finish(now));

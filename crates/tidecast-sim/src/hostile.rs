@@ -261,6 +261,7 @@ impl Session {
             6 | 7 => Request::Allow(number),
             8 => Request::Stalled(Duration::new(number, 999_999_999)),
             9..12 => Request::Report(Measurements {
+                cause: None,
                 is_idle: false,
                 is_repair: false,
                 elapsed_ms: number,

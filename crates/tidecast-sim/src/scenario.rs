@@ -7,6 +7,7 @@ use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use tidecast_fabric::{Change, LineKind, ScaledDrive, edge_address};
+use tidecast_receiver::LineMemory;
 use tidecast_sender::Limits;
 use tidecast_wire::catalogue::Provider;
 use tidecast_wire::ids::Name;
@@ -134,6 +135,8 @@ pub struct Customer {
     pub title: usize,
     /// How often its socket hands multicast over, unless the seed is to decide.
     pub handover: Option<Duration>,
+    /// What it remembers of its line from an earlier download.
+    pub memory: Option<LineMemory>,
 }
 
 impl Scenario {
@@ -390,6 +393,7 @@ impl Customer {
             ipv6_bps: None,
             title: 0,
             handover: None,
+            memory: None,
         }
     }
 

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidecast_fabric::{DriveCounters, LineCounters, LinkCounters};
+use tidecast_receiver::LineMemory;
 use tidecast_sender::stats::{Stats, StatsSnapshot};
 use tidecast_wire::time::Time;
 
@@ -58,6 +59,8 @@ pub struct Outcome {
     pub links: Vec<LinkCounters>,
     /// What each console's line had carried when it finished.
     pub own_lines: Vec<LineCounters>,
+    /// What each console would tell its next download of its line.
+    pub memories: Vec<Option<LineMemory>>,
     /// What each console's drive had served when it finished.
     pub drives: Vec<DriveCounters>,
     /// The longest that any console went with no block and no refusal.
@@ -172,6 +175,7 @@ pub fn run(scenario: &Scenario, trace: bool) -> Result<Outcome, Breach> {
         backbone,
         links,
         own_lines: world.consoles.iter().map(|console| console.line).collect(),
+        memories: world.consoles.iter().map(Console::line_memory).collect(),
         drives: world.consoles.iter().map(|console| console.drive).collect(),
         longest_silence: world.around.checks.silence.longest,
         missed_a_key: (0..world.consoles.len())

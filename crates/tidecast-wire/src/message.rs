@@ -20,7 +20,7 @@ use crate::key_pass::KeyPass;
 use crate::layer_set::LayerSet;
 use crate::layout::Layout;
 use crate::product::Lineage;
-use crate::reception::{Obstacle, RepeaterInUse};
+use crate::reception::{Obstacle, RepeaterInUse, Slowness};
 use crate::refusal::Refusal;
 use crate::relay::{RelayNotice, RelayRequest};
 use crate::tagged;
@@ -241,6 +241,9 @@ pub struct Measurements {
     /// Whether it only fetches again some blocks of a download that it has reported as complete.
     #[cbor(n(21), default, skip_if = "is_default")]
     pub is_repair: bool,
+    /// What has most held it back. Only the last report of a slow download has this.
+    #[n(30)]
+    pub cause: Option<Slowness>,
 }
 
 /// What a download's earlier edges have been told, so that the next counts the rest.

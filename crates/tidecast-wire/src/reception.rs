@@ -67,3 +67,80 @@ impl Obstacle {
         Self::SlowMulticast,
     ];
 }
+
+/// What holds a download well below the rate of its line.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Encode,
+    Decode,
+    Serialize,
+    Deserialize,
+    thiserror::Error,
+)]
+#[cbor(index_only)]
+#[serde(rename_all = "snake_case")]
+#[non_exhaustive]
+pub enum Slowness {
+    /// The line or the Wi-Fi carries less than it has, or less than any line on sale.
+    #[error("the line or its Wi-Fi has slowed")]
+    #[n(0)]
+    Line,
+    /// It loses many packets.
+    #[error("the line or its Wi-Fi loses many packets")]
+    #[n(1)]
+    Loss,
+    /// The console leaves half of the line to another download.
+    #[error("another download in the home shares the line")]
+    #[n(2)]
+    OtherDownload,
+    /// The edges have closed layers.
+    #[error("a link that this home shares with others is full")]
+    #[n(3)]
+    SharedLink,
+    /// The edge or the relay sends less than the line carries, or the way from there is slow.
+    #[error("unicast from the provider is slower than the line")]
+    #[n(4)]
+    Unicast,
+    /// The application, another title or the disk holds it back.
+    #[error("a cap, a pause, another title or the disk holds it back")]
+    #[n(5)]
+    Console,
+    /// Two routers forward the channels.
+    #[error("each multicast packet comes twice, as when two routers forward it")]
+    #[n(6)]
+    DoubledMulticast,
+    /// Routers ignore joins and leaves.
+    #[error("a router or switch in the home speaks IGMPv2 or MLDv1, so channels can't be left")]
+    #[n(7)]
+    OldQuerier,
+    /// Joins take seconds.
+    #[error("the home's router takes seconds to join a channel")]
+    #[n(8)]
+    SlowJoins,
+    /// Nothing comes.
+    #[error("nothing has come from the provider for a while")]
+    #[n(9)]
+    Outage,
+}
+
+impl Slowness {
+    /// Every one, in order.
+    pub const ALL: [Self; 10] = [
+        Self::Line,
+        Self::Loss,
+        Self::OtherDownload,
+        Self::SharedLink,
+        Self::Unicast,
+        Self::Console,
+        Self::DoubledMulticast,
+        Self::OldQuerier,
+        Self::SlowJoins,
+        Self::Outage,
+    ];
+}

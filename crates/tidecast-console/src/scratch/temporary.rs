@@ -53,7 +53,8 @@ fn path(layout: &Layout) -> PathBuf {
     scratch_folder().join(layout.object().to_string())
 }
 
-fn make_private(folder: &Path) -> io::Result<()> {
+/// Makes the folder if it is missing, and fails unless only this user can use it.
+pub fn make_private(folder: &Path) -> io::Result<()> {
     let made = DirBuilder::new().recursive(true).mode(0o700).create(folder);
     let found = made.and(folder.symlink_metadata()).map_err(naming("can't make", folder))?;
     if found.is_dir() && found.uid() == geteuid().as_raw() && found.mode() & 0o077 == 0 {

@@ -7,6 +7,7 @@ use nix::ifaddrs::{InterfaceAddress, getifaddrs};
 use nix::net::if_::{if_indextoname, if_nametoindex};
 
 use super::{router, wildcard};
+use crate::NetworkId;
 
 /// The interface that leads to `host`. If that is on this machine, it is the one with its address.
 pub(super) fn toward(host: IpAddr) -> Option<String> {
@@ -34,6 +35,27 @@ fn address_of(entry: &InterfaceAddress) -> Option<IpAddr> {
         .as_sockaddr_in()
         .map(|it| it.ip().into())
         .or(address.as_sockaddr_in6().map(|it| it.ip().into()))
+}
+
+/// Names the network by which `host` is reached. A host on this machine has none.
+pub(super) fn network_toward(host: IpAddr) -> Option<NetworkId> {
+    let index = router::interface_toward(host)?;
+    let name = if_indextoname(index).ok()?.into_string().ok()?;
+    let mut own = getifaddrs().ok()?.filter(|entry| entry.interface_name == name);
+    let own = own.find_map(|entry| entry.address?.as_link_addr()?.addr());
+    // Most homes' routers have one of a few addresses in IPv4. In IPv6 each has its own.
+    let router = router::toward(host).map(|router| router.ip());
+    let hardware = router.filter(IpAddr::is_ipv4).and_then(|router| neighbour(router, &name));
+    Some(NetworkId(format!("{name} {own:?} {} {router:?} {hardware:?}", host.is_ipv6())))
+}
+
+/// The hardware address that ARP has found for a host on an interface.
+fn neighbour(host: IpAddr, interface: &str) -> Option<String> {
+    let (table, host) = (fs::read_to_string("/proc/thread-self/net/arp").ok()?, host.to_string());
+    table.lines().find_map(|row| match Vec::from_iter(row.split_whitespace())[..] {
+        [ip, _, _, hardware, _, name] if ip == host && name == interface => Some(hardware.into()),
+        _ => None,
+    })
 }
 
 /// Whether this machine has a route to `host`. It sends nothing.

@@ -293,6 +293,10 @@ impl Transport for KernelSocket {
         router::toward(host)
     }
 
+    fn network_toward(&self, host: IpAddr) -> Option<crate::NetworkId> {
+        interface::network_toward(host)
+    }
+
     fn multicast_path(&self) -> MulticastPath {
         self.groups.path()
     }

@@ -179,14 +179,19 @@ impl Connections {
         false
     }
 
+    /// Dials an edge, and leaves its own once that has answered.
+    pub fn move_to(&mut self, now: Time, edge: SocketAddr) {
+        self.moving = Some((edge, now));
+        self.probe(now, edge);
+        self.shake_hands(now, edge);
+    }
+
     /// Passes on what has arrived, and gives up an edge that has failed.
     pub fn read(&mut self, now: Time, download: &mut DownloadState) {
         if let Some(home) = download.home_edge.take()
             && self.moving.is_none_or(|(_, last)| now - last >= MOVE_INTERVAL)
         {
-            self.moving = Some((home, now));
-            self.probe(now, home);
-            self.shake_hands(now, home);
+            self.move_to(now, home);
         }
         self.pass_holder.pass_on(now, download);
         if let Some((edge, reason, rest)) = self.turned_away.take() {

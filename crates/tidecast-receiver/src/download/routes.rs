@@ -7,6 +7,8 @@ use tidecast_wire::reception::Obstacle;
 use tidecast_wire::time::Time;
 
 use super::DownloadState;
+use crate::path::LineMemory;
+use crate::ways::Yield;
 
 impl DownloadState {
     /// Takes in a multicast datagram, which it overwrites.
@@ -54,6 +56,16 @@ impl DownloadState {
     /// When it next has one.
     pub(crate) fn repeaters_deadline(&self) -> Option<Time> {
         self.transfer.as_ref()?.routes.deadline()
+    }
+
+    pub(crate) fn line_memory(&self) -> Option<LineMemory> {
+        self.transfer.as_ref()?.line_memory()
+    }
+
+    /// How it fares, unless something other than its way to the edges may be holding it back.
+    pub(crate) fn yield_of_way(&self) -> Option<Yield> {
+        let is_free = !self.paused && self.cap_bps.is_none() && self.wanted.has_line();
+        self.transfer.as_ref().filter(|_| is_free && self.has_place())?.yield_of_way()
     }
 
     pub(crate) fn note_obstacle(&mut self, obstacle: Obstacle) {

@@ -23,6 +23,8 @@ const TEST_GAP: (Duration, u32) = (Duration::from_secs(5), 7);
 pub(crate) struct Tunnels {
     /// Whether its last way to an edge was a tunnel. It then waits for no UDP to fail.
     pub doubts_udp: bool,
+    /// Whether it is to use one though UDP works, as that is slow.
+    pub is_preferred: bool,
     search: TunnelSearch,
     /// At most one to each edge.
     open: Vec<Tunnel>,
@@ -55,16 +57,19 @@ impl Tunnels {
     pub fn new(tls: rustls::ClientConfig, server_name: String, seed: u64) -> Self {
         let (search, (doubts_udp, open, tests)) =
             (TunnelSearch::new(tls, server_name, seed), Default::default());
-        Self { doubts_udp, search, open, test: Test::None, tests }
+        Self { doubts_udp, is_preferred: false, search, open, test: Test::None, tests }
     }
 
     /// Looks for a tunnel if one is needed, and ends a trial of UDP that has failed.
     pub fn run(&mut self, now: Time, connections: &mut Connections, streams: &mut Streams) {
-        let edges = connections.edges_to_tunnel_to(now, self.doubts_udp);
+        let doubts_udp = self.doubts_udp || self.is_preferred;
+        let mut edges = connections.edges_to_tunnel_to(now, doubts_udp);
+        let untunnelled = connections.settled_edge().filter(|edge| self.to(*edge).is_none());
+        edges.extend(untunnelled.filter(|_| self.is_preferred));
         if edges.is_empty() || self.open.iter().any(|tunnel| now < tunnel.kept_until) {
             self.search.stop(now, streams);
         } else {
-            let probes = self.search.run(now, (&edges, self.doubts_udp), streams);
+            let probes = self.search.run(now, (&edges, doubts_udp), streams);
             probes.into_iter().for_each(|edge| connections.probe(now, edge));
         }
         if matches!(self.test, Test::Trial(end) if now >= end) {
@@ -105,7 +110,7 @@ impl Tunnels {
         self.open.extract_if(.., is_spare).for_each(|tunnel| streams.close(tunnel.stream));
         let edge = connections.settled_edge()?;
         self.doubts_udp = self.to(edge).is_some();
-        if !self.doubts_udp || now < self.tests.0 {
+        if !self.doubts_udp || self.is_preferred || now < self.tests.0 {
             return None;
         }
         self.put_off_test(now);

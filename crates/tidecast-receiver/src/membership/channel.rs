@@ -111,13 +111,13 @@ impl Channel {
         }
     }
 
-    /// Opens a packet in place, and returns whether it could.
+    /// Opens a packet in place, if it can, and returns whether that is a copy of one that it has had.
     pub fn hear(
         &mut self,
         arrived: Time,
         packet: &mut [u8],
         listener: &mut impl Listener,
-    ) -> Option<()> {
+    ) -> Option<bool> {
         let (_, index) = split_layer_id(channel_id_of(packet)?);
         let layer = self.layers.get_mut(usize::from(index))?.as_mut()?;
         let opened = layer.opener.open(packet).ok()?;
@@ -162,7 +162,8 @@ impl Channel {
         if let Some(key) = tesla::disclosed(&self.layout, column, tagged.symbol) {
             self.authenticate(&packet, key, listener);
         }
-        Some(())
+        // Among forgeries, the true packet is often the second to have its number.
+        Some(advance.is_none() && arrived >= self.wary_until)
     }
 
     /// Takes in a notice, and returns since when its layer has flowed, if it is to be believed.
@@ -285,8 +286,8 @@ impl Channel {
             return;
         }
         let delivering = self.joined().filter(|layer| layer.heard.is_some()).count();
-        if let Some((delay, _)) = self.joined().filter_map(join_delay).max_by_key(|(_, at)| *at) {
-            gateway.join_worked(delay, delivering);
+        if let Some(join) = self.joined().filter_map(join_delay).max_by_key(|(_, at)| *at) {
+            gateway.join_worked(join, delivering);
         }
         // Only a packet of another layer shows that this one should have had one too.
         let (others_heard, since) = (self.silent_since, self.renewed.max(awake_since));

@@ -31,13 +31,13 @@ impl Backlog {
         Self { began, length, packets, lost, times, queues }
     }
 
-    /// Adds a packet that met so many seconds of `queue`, and moved its layer's number on by `advance`.
-    pub(super) fn add(&mut self, at: Time, queue: f64, advance: u64) {
+    /// Adds a packet that met so many seconds of `queue`, and is the one that came of so many that were `sent`.
+    pub(super) fn add(&mut self, at: Time, queue: f64, sent: f64) {
         self.length = at - self.began;
         self.times.add(self.packets, self.length.as_secs_f64());
         self.queues.add(self.packets, queue);
         self.packets += 1.0;
-        self.lost += advance as f64 - 1.0;
+        self.lost += sent - 1.0;
     }
 
     pub fn began(&self) -> Time {
@@ -89,7 +89,7 @@ mod tests {
             let at = |nth| Time(Duration::from_micros(micros(nth)));
             let mut backlog = Backlog::new(at(0));
             for nth in 0..80 {
-                backlog.add(at(nth), at(nth).0.as_secs_f64() - nth as f64 / 3000.0, 1);
+                backlog.add(at(nth), at(nth).0.as_secs_f64() - nth as f64 / 3000.0, 1.0);
             }
             assert!((1960.0..2040.0).contains(&backlog.throughput()), "{backlog:?}");
             assert!((0.0125..0.0142).contains(&backlog.rise()), "{backlog:?}");

@@ -4,11 +4,15 @@ use std::time::Duration;
 
 use tidecast_wire::time::Time;
 
+use super::LineMemory;
 use crate::tuning::{DOUBT, GROUPS, SILENCE, SLOW_LEAVE};
 
 /// A join's message is repeated within a second (RFC 3376, section 8.11), so it may take three
 /// tries to tell a very small gateway from a lossy one.
 const SMALL_GATEWAY_TRIES: u32 = 3;
+
+/// A join that takes longer has been lost and repeated.
+const SLOWEST_JOIN: Duration = Duration::from_secs(4);
 
 #[derive(Default)]
 pub(crate) struct Gateway {
@@ -16,8 +20,9 @@ pub(crate) struct Gateway {
     pub leaves_fast: Option<bool>,
     /// Whether the sender has just paused, which relieves a line as a leave does.
     pub is_masked: bool,
-    /// How long the last join took.
-    join_delay: Duration,
+    /// How long the last three joins took, the latest first, and when that one was made.
+    join_delays: [Duration; 3],
+    timed_join: Option<Time>,
     /// The most groups that have delivered at once.
     proven_groups: usize,
     /// The groups that it seems to have room for, and when that is doubted.
@@ -26,6 +31,25 @@ pub(crate) struct Gateway {
 }
 
 impl Gateway {
+    pub fn recall(&mut self, now: Time, memory: &LineMemory) {
+        self.leaves_fast = memory.leaves_fast;
+        self.join_delays = [Duration::from_millis(memory.join_ms.into()).min(SLOWEST_JOIN); 3];
+        if let Some(groups) = memory.groups {
+            self.limit = (usize::from(groups).clamp(GROUPS.1, GROUPS.0), now + 4 * DOUBT);
+        }
+    }
+
+    /// Adds what it has learnt to a `memory` of the line.
+    pub fn remember(&self, memory: LineMemory) -> LineMemory {
+        let is_limited = self.is_small() && self.proven_groups <= self.limit.0;
+        LineMemory {
+            leaves_fast: self.leaves_fast,
+            join_ms: self.join_delay().as_millis() as u16,
+            groups: is_limited.then_some(self.limit.0 as u8),
+            ..memory
+        }
+    }
+
     pub fn max_groups(&self, now: Time) -> usize {
         if now < self.limit.1 { self.limit.0 } else { GROUPS.0 }
     }
@@ -37,7 +61,12 @@ impl Gateway {
 
     /// How long a group goes on loading the line after a leave. The mistake of waiting is the cheaper.
     pub fn leave_delay(&self) -> Duration {
-        if self.leaves_fast == Some(true) { Duration::ZERO } else { SLOW_LEAVE }
+        if self.leaves_fast == Some(true) { self.lag() } else { SLOW_LEAVE.max(self.lag()) }
+    }
+
+    /// How long it takes to act on any message, if that is far longer than a round trip.
+    pub fn lag(&self) -> Duration {
+        Some(self.join_delay()).filter(|it| *it > SILENCE).unwrap_or_default()
     }
 
     /// A leave seemed fast or slow. Congestion may end or begin by chance just after one, so a single leave only casts doubt on the opposite.
@@ -47,14 +76,31 @@ impl Gateway {
         }
     }
 
-    /// How long a join may bring nothing.
-    pub fn patience(&self) -> Duration {
-        SILENCE.max(self.join_delay * 2)
+    /// Whether a join that was made after this time has brought packets.
+    pub fn has_joined_since(&self, time: Time) -> bool {
+        self.timed_join > Some(time)
     }
 
-    /// A join took `delay`, and so `delivering` groups now deliver.
-    pub fn join_worked(&mut self, delay: Duration, delivering: usize) {
-        self.join_delay = delay.min(SLOW_LEAVE);
+    /// How long a join may bring nothing.
+    pub fn patience(&self) -> Duration {
+        SILENCE.max(self.join_delays[0].max(self.join_delay()) * 2)
+    }
+
+    /// The usual one. A lost message is repeated, and a group that was still coming needs none.
+    fn join_delay(&self) -> Duration {
+        let mut delays = self.join_delays;
+        *delays.select_nth_unstable(1).1
+    }
+
+    /// The join that was `made` then took `delay`, and so `delivering` groups now deliver.
+    pub fn join_worked(&mut self, (delay, made): (Duration, Time), delivering: usize) {
+        let ([latest, before, _], delay) = (self.join_delays, delay.min(SLOWEST_JOIN));
+        match self.timed_join {
+            None => self.join_delays = [delay, delay, before],
+            Some(timed) if made > timed => self.join_delays = [delay, latest, before],
+            Some(_) => {}
+        }
+        self.timed_join = self.timed_join.max(Some(made));
         if delivering > self.proven_groups {
             (self.proven_groups, self.failures) = (delivering, 0);
         }
@@ -80,7 +126,7 @@ mod tests {
     #[test]
     fn only_a_join_past_what_has_worked_lowers_the_limit_and_not_for_ever() {
         let (mut gateway, now) = (Gateway::default(), Time::default());
-        gateway.join_worked(Duration::from_millis(20), 5);
+        gateway.join_worked((Duration::from_millis(20), now), 5);
         gateway.join_failed(now, 5, false);
         assert_eq!(gateway.max_groups(now), GROUPS.0);
         gateway.join_failed(now, 6, false);
@@ -91,7 +137,7 @@ mod tests {
     #[test]
     fn one_lost_join_does_not_make_a_gateway_tiny_but_three_do() {
         let (mut gateway, now) = (Gateway::default(), Time::default());
-        gateway.join_worked(Duration::from_millis(20), 2);
+        gateway.join_worked((Duration::from_millis(20), now), 2);
         let limits = [(); 3].map(|()| {
             gateway.join_failed(now, 3, false);
             gateway.max_groups(now)

@@ -2,6 +2,8 @@
 //!
 //! A packet's number says when it was due, so its lateness is the path's fixed delay, the offset
 //! between two clocks, and the time that it spent in queues. Only the last of those varies quickly.
+//!
+//! The part of the queue and the loss that the edges put down to shared links is left out.
 
 #[cfg(feature = "summaries")]
 mod summary;
@@ -13,7 +15,8 @@ use std::time::Duration;
 use tidecast_wire::time::Time;
 
 use super::backlog::Backlog;
-use super::window::{Sample, Window};
+use super::window::{Sample, Window, own_queue};
+use crate::link_part::LinkPart;
 use crate::tuning::{BASE_MEMORY, CLOCK_DRIFT, FULL, PACKETS, QUEUE, SAMPLE, SILENCE, TRAIN};
 
 /// Seconds of delay that are more than another path adds, and less than a jump of the clock.
@@ -44,6 +47,7 @@ pub(crate) struct Monitor {
     /// The packets that were lost for each of the last few dozen that came.
     pub last_loss: f64,
     backlog: Option<Backlog>,
+    links: LinkPart,
     #[cfg(feature = "summaries")]
     told_train_speed: Option<f64>,
 }
@@ -51,9 +55,11 @@ pub(crate) struct Monitor {
 impl Monitor {
     pub fn note(&mut self, Arrival { at, lateness, advance }: Arrival) {
         self.note_delay(at, lateness);
-        self.last_loss += (advance.min(8) as f64 - 1.0 - self.last_loss) / 32.0;
+        // So many packets would have been sent for this one, had the links lost none.
+        let due = advance as f64 * (1.0 - self.links.at(at).0);
+        self.last_loss += (due.min(8.0) - 1.0 - self.last_loss) / 32.0;
         if self.last_queue > QUEUE.0 {
-            self.backlog.get_or_insert(Backlog::new(at)).add(at, self.last_queue, advance);
+            self.backlog.get_or_insert(Backlog::new(at)).add(at, self.last_queue, due);
         } else {
             self.backlog = None;
         }
@@ -88,7 +94,15 @@ impl Monitor {
 
     /// Starts afresh, as the packets now come from another sender or by another path.
     pub fn forget(&mut self) {
-        *self = Self::default();
+        *self = Self { links: std::mem::take(&mut self.links), ..Self::default() };
+    }
+
+    /// Takes the links' `part` out of the samples that it explains, and out of those to come.
+    pub fn leave_out(&mut self, part: LinkPart) {
+        self.samples.iter_mut().for_each(|sample| mark(sample, &part));
+        self.backlog
+            .take_if(|it| part.during.contains(&self.last_arrival) && it.queue() < part.queue);
+        self.links = part;
     }
 
     /// Takes so many seconds of what seemed a queue for the path's own delay.
@@ -136,7 +150,7 @@ impl Monitor {
 
     /// Seconds of queue in the latest sample.
     pub fn queue(&self) -> f64 {
-        self.samples.last().zip(self.base).map_or(0.0, |(last, base)| last.lateness - base)
+        self.samples.last().zip(self.base).map_or(0.0, |(last, base)| last.queue(base))
     }
 
     fn note_delay(&mut self, at: Time, lateness: f64) {
@@ -149,7 +163,7 @@ impl Monitor {
         {
             self.forget();
         }
-        self.last_queue = queue;
+        self.last_queue = own_queue(queue, self.links.at(at).1);
     }
 
     /// Whether packets have been coming so often that a pause in them means something.
@@ -158,7 +172,8 @@ impl Monitor {
         latest.next().zip(latest.next()).is_some_and(|(b, a)| b.began - a.began < SILENCE / 2)
     }
 
-    fn close(&mut self, sample: Sample) {
+    fn close(&mut self, mut sample: Sample) {
+        mark(&mut sample, &self.links);
         let elapsed = self.samples.last().map_or(Duration::ZERO, |last| sample.began - last.began);
         let drifted = self.base.map(|base| base + CLOCK_DRIFT * elapsed.as_secs_f64());
         self.base = Some(drifted.map_or(sample.lateness, |base| base.min(sample.lateness)));
@@ -169,6 +184,12 @@ impl Monitor {
         let Some(&Sample { began, .. }) = self.samples.last() else { return };
         self.samples.drain(..self.samples.partition_point(|kept| began - kept.began > BASE_MEMORY));
     }
+}
+
+fn mark(sample: &mut Sample, part: &LinkPart) {
+    let (loss, queue) = part.at(sample.at);
+    (sample.link_loss, sample.link_queue) =
+        (sample.link_loss.max(loss), sample.link_queue.max(queue));
 }
 
 fn is_full(open: &Sample, now: Time) -> bool {

@@ -18,11 +18,25 @@ pub(super) struct Sample {
     pub received: u32,
     /// How long its sender paused before the next sample began.
     pub paused: Duration,
+    /// The seconds of queue and the share of loss that the edges put down to shared links.
+    pub link_queue: f64,
+    pub link_loss: f64,
 }
 
 impl Sample {
     pub fn new(at: Time, lateness: f64) -> Self {
-        Self { began: at, at, lateness, sent: 0, received: 0, paused: Duration::ZERO }
+        let (sent, received, paused, link_queue, link_loss) = Default::default();
+        Self { began: at, at, lateness, sent, received, paused, link_queue, link_loss }
+    }
+
+    /// Seconds of queue past the links' own, where `base` is the lateness of a packet that meets none.
+    pub fn queue(&self, base: f64) -> f64 {
+        own_queue(self.lateness - base, self.link_queue)
+    }
+
+    /// The packets that would have come if links had lost none.
+    fn passed(&self) -> f64 {
+        f64::from(self.received) / (1.0 - self.link_loss)
     }
 
     /// The seconds in which its packets were sent.
@@ -88,28 +102,34 @@ impl<'a> Window<'a> {
 
     /// Seconds of queue at its start.
     pub fn first_queue(&self) -> f64 {
-        self.samples.first().map_or(0.0, |first| first.lateness - self.base)
+        self.samples.first().map_or(0.0, |first| first.queue(self.base))
     }
 
     /// Seconds of queue at its end.
     pub fn queue(&self) -> f64 {
-        self.samples.last().map_or(0.0, |last| last.lateness - self.base)
+        self.samples.last().map_or(0.0, |last| last.queue(self.base))
     }
 
     /// The median of its samples' lateness. Unlike a queue, that holds when the base falls.
     pub fn usual_lateness(&self) -> f64 {
-        median(self.samples.iter().map(|sample| sample.lateness)).unwrap_or(self.base)
+        let queues = self.samples.iter().map(|sample| sample.queue(self.base));
+        self.base + median(queues).unwrap_or_default()
     }
 
     /// The share of its samples with a queue of over `seconds`.
     pub fn queued(&self, seconds: f64) -> f64 {
-        let queued = self.samples.iter().filter(|sample| sample.lateness - self.base > seconds);
+        let queued = self.samples.iter().filter(|sample| sample.queue(self.base) > seconds);
         queued.count() as f64 / self.len().max(1) as f64
+    }
+
+    /// Whether a link's part has been taken out of any of its samples, which may have hidden a queue of the line's.
+    pub fn is_veiled(&self) -> bool {
+        self.samples.iter().any(|sample| sample.link_queue > 0.0 || sample.link_loss > 0.0)
     }
 
     /// Seconds of queue at its shortest and at its longest.
     pub fn queue_range(&self) -> (f64, f64) {
-        let queues = self.samples.iter().map(|sample| sample.lateness - self.base);
+        let queues = self.samples.iter().map(|sample| sample.queue(self.base));
         queues.fold((f64::MAX, 0.0), |(least, most), queue| (least.min(queue), most.max(queue)))
     }
 
@@ -121,10 +141,9 @@ impl<'a> Window<'a> {
 
     /// Seconds that the queue grew by in each second, by least squares.
     pub fn growth(&self) -> f64 {
-        let [first, .., last] = self.samples else { return 0.0 };
+        let [first, .., _] = self.samples else { return 0.0 };
         let count = self.len() as f64;
-        let point =
-            |it: &Sample| ((it.at - first.began).as_secs_f64(), it.lateness - last.lateness);
+        let point = |it: &Sample| ((it.at - first.began).as_secs_f64(), it.queue(self.base));
         let points = || self.samples.iter().map(point);
         let middle = points().map(|(x, _)| x).sum::<f64>() / count;
         let spread: f64 = points().map(|(x, _)| (x - middle).powi(2)).sum();
@@ -143,8 +162,8 @@ impl<'a> Window<'a> {
 
     /// The share of packets that were lost, with the spells that [`Self::loss`] leaves out.
     pub fn whole_loss(&self) -> f64 {
-        let received: f64 = self.samples.iter().map(|sample| f64::from(sample.received)).sum();
-        (self.packets() - received) / self.packets().max(1.0)
+        let received: f64 = self.samples.iter().map(Sample::passed).sum();
+        (self.packets() - received).max(0.0) / self.packets().max(1.0)
     }
 
     /// Packets that came in each second. While the bottleneck is busy, that is what it has to give.
@@ -166,7 +185,7 @@ impl<'a> Window<'a> {
     /// the rest, as when Wi-Fi drops out for a moment, since a busy bottleneck delivers evenly.
     fn totals(&self) -> (f64, f64, f64) {
         let totals = |[sample, next]: &[Sample; 2]| {
-            (sample.seconds(next), sample.sent.into(), sample.received.into())
+            (sample.seconds(next), sample.sent.into(), sample.passed())
         };
         let all = || self.samples.array_windows().map(totals);
         let rates = all().map(|(seconds, _, received): (f64, f64, f64)| received / seconds);
@@ -175,6 +194,11 @@ impl<'a> Window<'a> {
             |(seconds, _, received): &(f64, f64, f64)| *received > 0.85 * usual * seconds - 2.5;
         all().filter(is_usual).fold((0.0, 0.0, 0.0), |a, b| (a.0 + b.0, a.1 + b.1, a.2 + b.2))
     }
+}
+
+/// What is left of a `queue` without the links' part.
+pub(super) fn own_queue(queue: f64, link_queue: f64) -> f64 {
+    queue - link_queue.min(queue.max(0.0))
 }
 
 fn median(values: impl Iterator<Item = f64>) -> Option<f64> {

@@ -12,8 +12,6 @@ pub(crate) struct Menu {
     layers: usize,
     /// Those of them that are closed all the same.
     gaps: LayerSet,
-    /// How many of all the layers are not the spare.
-    ordinary: usize,
     max_groups: usize,
     /// It aims no lower than this, since less would bring too few rows and keys to show progress.
     pub least_bps: f64,
@@ -25,14 +23,9 @@ pub(crate) struct Menu {
 
 impl Menu {
     /// A menu of the layers that have these rates.
-    pub fn new(rates: &[f64], ordinary: u8, max_groups: usize) -> Self {
-        let mut menu = Self {
-            layers: rates.len(),
-            ordinary: ordinary.into(),
-            max_groups,
-            limit_bps: f64::MAX,
-            ..Self::default()
-        };
+    pub fn new(rates: &[f64], max_groups: usize) -> Self {
+        let mut menu =
+            Self { layers: rates.len(), max_groups, limit_bps: f64::MAX, ..Self::default() };
         menu.rates[..rates.len()].copy_from_slice(rates);
         menu
     }
@@ -52,15 +45,6 @@ impl Menu {
 
     pub fn open(&self) -> LayerSet {
         LayerSet::first(self.layers as LayerIndex).without(self.gaps)
-    }
-
-    /// How many of the first layers add up to no more than this share of the ordinary ones. It is
-    /// fewer than all of those, but brings at least half of the least rate.
-    pub fn layers_in_share(&self, share: f64) -> u8 {
-        let all = self.layers.min(self.ordinary);
-        let sum = |count: usize| self.rates[..count].iter().sum::<f64>();
-        let fitting = (1..all).rfind(|count| sum(*count) <= share * sum(all)).unwrap_or(1);
-        (fitting..all).find(|count| sum(*count) >= self.least_bps / 2.0).unwrap_or(all) as u8
     }
 
     /// Whether these layers are open, and within the limits on groups and rate.
@@ -124,6 +108,14 @@ impl Menu {
     /// The most of `held` that fits within `rate_bps`.
     pub fn within(&self, held: LayerSet, rate_bps: f64) -> LayerSet {
         self.only(held & self.open()).fit(rate_bps, held, 0.0)
+    }
+
+    /// The least of `whole` that brings `least_bps`, or else all of it.
+    pub fn part_of(&self, whole: LayerSet, least_bps: f64) -> LayerSet {
+        let menu = self.only(whole);
+        let parts = menu.sets(self.rate(whole), whole, 0.0);
+        let enough = parts.filter(|(_, bps)| *bps >= least_bps);
+        enough.min_by(|a, b| a.1.total_cmp(&b.1)).map_or(whole, |(part, _)| part)
     }
 
     /// `held` and one more layer, so as to bring over `least_bps`, and as nearly `aim_bps` as fits
@@ -229,7 +221,7 @@ mod tests {
 
     #[test]
     fn any_rate_is_met_closely_with_the_lowest_trunks() {
-        let menu = Menu::new(&RATES, 11, 8).first(11);
+        let menu = Menu::new(&RATES, 8).first(11);
         for rate in (100..1024).map(f64::from) {
             let set = menu.settle(rate, LayerSet::default());
             assert!((0.985 * rate..=rate).contains(&menu.rate(set)), "{rate}: {:?}", rates(set));
@@ -240,15 +232,14 @@ mod tests {
 
     #[test]
     fn a_small_gateway_takes_the_spare_if_it_is_open() {
-        let settle =
-            |open| rates(Menu::new(&RATES, 11, 4).first(open).settle(970.0, LayerSet::NONE));
+        let settle = |open| rates(Menu::new(&RATES, 4).first(open).settle(970.0, LayerSet::NONE));
         assert_eq!(settle(12), [64., 128., 256., 512.]);
         assert_eq!(settle(11), [128., 256., 256., 256.]);
     }
 
     #[test]
     fn a_slow_leave_is_not_paid_for_a_small_gain() {
-        let fast = Menu::new(&RATES, 11, 8).first(11);
+        let fast = Menu::new(&RATES, 8).first(11);
         let held = fast.settle(248.0, LayerSet::default());
         assert_eq!(rates(fast.settle(264.0, held)), [8., 256.]);
         assert!(Menu { leave_delay: 2.0, ..fast }.settle(264.0, held).contains(7));

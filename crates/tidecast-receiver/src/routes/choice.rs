@@ -35,6 +35,10 @@ pub(crate) struct Reception {
     /// The rate of the layers that have begun to come, and the queue that they meet.
     pub flowing_bps: f64,
     pub queue: Duration,
+    /// Whether it waits for a slow gateway to bring layers that it has joined.
+    pub is_joining: bool,
+    /// Whether many packets come twice.
+    pub is_doubled: bool,
     /// The bits that have come by such a route, and those that are still needed.
     pub bits: u64,
     pub needed_bits: f64,
@@ -61,8 +65,8 @@ pub(crate) enum Switch {
     /// The route in use brings nothing, or may no longer be used.
     Failover(Route),
     Trial(Route),
-    /// The route on trial has lost to this one, which brought so much.
-    Back(Route, f64),
+    /// The route on trial has lost to this one.
+    Back(Route),
 }
 
 impl Routes {
@@ -187,7 +191,7 @@ impl Routes {
         }
         self.current.gave_bps = Some(bps);
         put_off(&mut self.current, reception.now, &mut self.rng);
-        Some(Switch::Back(route, gave_bps))
+        Some(Switch::Back(route))
     }
 
     fn is_measured(&self, reception: &Reception) -> bool {

@@ -106,6 +106,8 @@ impl Home {
             is_steady: false,
             capacity_bps: self.capacity_bps,
             measured_bps: 0.0,
+            is_joining: false,
+            is_doubled: false,
             flowing_bps: 1e6,
             queue: self.queue,
             lines_bps: (25e6, 1e9),
@@ -120,7 +122,7 @@ impl Home {
             has_wanted_blocks: false,
         };
         self.routes.offer(Some(REPEATERS[0]), &REPEATERS[1..]);
-        let (Switch::Failover(route) | Switch::Trial(route) | Switch::Back(route, _)) =
+        let (Switch::Failover(route) | Switch::Trial(route) | Switch::Back(route)) =
             self.routes.review(&reception, &mut self.outbox)?;
         self.outbox.leave(GROUP);
         self.routes.switch(now, route, &mut Gateway::default(), &mut self.outbox);

@@ -34,8 +34,6 @@ const LOW_END: (f64, f64) = (2.2, 0.055);
 const FIRST_STEP_BPS: f64 = 3.2e6;
 /// How long unicast has to show its rate, once the line is clear and its first bytes have come.
 const TRIAL: Duration = Duration::from_millis(1000);
-/// Where nothing points to Wi-Fi, a trial may take this share of the rest of the title by unicast.
-const BLIND_SHARE: f64 = 0.001;
 /// With more than this to come, 500 MB, a first verdict is checked however fast unicast is.
 const UNCONFIRMED_BITS: f64 = 4e9;
 /// A verdict that may be the sender's fault is checked after this long.
@@ -66,6 +64,9 @@ impl Routes {
     /// Keeps the best that layers have lately brought by any route.
     pub(super) fn note_best(&mut self, reception: &Reception) {
         let now = reception.now;
+        if reception.is_joining {
+            return self.put_off_unicast(now);
+        }
         let Some(bps) = self.meter.glance_bps.filter(|_| self.takes_layers()) else { return };
         let bps = bps.max(reception.measured_bps);
         if bps > LEAST_SHARE * reception.lines_bps.0 || !reception.spare_unicast {
@@ -73,6 +74,7 @@ impl Routes {
         }
         // No line stays at a trickle for so long, so multicast alone may have fallen to one.
         if bps >= self.best.0
+            || reception.is_doubled
             || now - self.best.1 > MEMORY
             || now - self.worked.max(self.best.1) > DOUBT
         {
@@ -85,9 +87,13 @@ impl Routes {
             || reception.has_wanted_blocks
             || bps >= FULL * reception.most_bps
         {
-            let unicast = self.other(Route::Unicast);
-            unicast.next_trial = unicast.next_trial.max(now + RETRY);
+            self.put_off_unicast(now);
         }
+    }
+
+    fn put_off_unicast(&mut self, now: Time) {
+        let unicast = self.other(Route::Unicast);
+        unicast.next_trial = unicast.next_trial.max(now + RETRY);
     }
 
     /// On layers: says if they are to be left, for a trial of unicast or after one of their own.
@@ -130,16 +136,16 @@ impl Routes {
             _ if reception.is_lower_effort && STEADY_SPAN * (self.meter.spans as u32) < RETRY => {
                 0.0
             }
+            _ if reception.is_doubled => 0.5,
             ..STARVED => 0.5,
             _ if self.current.route != Route::Native || reception.is_lower_effort => 0.0,
             ..AS_SOLD => 2.0 * TRIAL_SHARE,
-            _ if STEADY_SPAN * self.meter.spans as u32 > DOUBT => BLIND_SHARE,
             _ => 0.0,
         };
         let Candidate { defeats, next_trial, .. } = *self.other(Route::Unicast);
         let share = share / f64::from(1 << (3 * defeats.min(8)));
         share * reception.needed_bits > TRIAL.as_secs_f64() * best_bps
-            && self.may_be_basic(reception)
+            && self.may_lose_to_unicast(reception)
             && self.incumbent.is_none()
             && reception.now >= next_trial
             && !self.awaits_named_repeater(reception)
@@ -159,7 +165,7 @@ impl Routes {
         self.incumbent = None;
         // The first verdict may have come before the edge had found its link short of room.
         let is_allowed = reception.spare_unicast || self.current.defeats > 1;
-        let (is_suspect, bar_bps) = (self.may_be_basic(reception), self.bar_bps(reception));
+        let (is_suspect, bar_bps) = (self.may_lose_to_unicast(reception), self.bar_bps(reception));
         let unicast = self.others.iter_mut().find(|it| it.route == Route::Unicast);
         let unicast = unicast.expect("it is always offered");
         let has_lost = is_suspect && is_allowed && unicast.gave_bps >= Some(bar_bps);
@@ -169,9 +175,12 @@ impl Routes {
         has_lost
     }
 
-    /// Whether a basic rate could explain what layers bring. A rate well inside the range of the
-    /// lines on sale is far more likely to be a line's.
-    fn may_be_basic(&self, reception: &Reception) -> bool {
+    /// Whether copies or a basic rate could explain what layers bring. A rate well inside the range of
+    /// the lines on sale is far more likely to be a line's.
+    fn may_lose_to_unicast(&self, reception: &Reception) -> bool {
+        if reception.is_doubled && !reception.is_lower_effort {
+            return true;
+        }
         let (slowest_bps, fastest_bps) = reception.lines_bps;
         let low_bps = (LOW_END.0 * slowest_bps).max(LOW_END.1 * fastest_bps);
         let most_bps = WIFI_MULTICAST_BPS.min(low_bps).min(FULL * reception.most_bps);
@@ -201,7 +210,7 @@ impl Routes {
             put_off(&mut self.current, now, &mut self.rng);
         }
         let route = self.incumbent.take().filter(|route| self.offered.contains(route));
-        Some(Switch::Back(route.unwrap_or(Route::Native), self.best.0))
+        Some(Switch::Back(route.unwrap_or(Route::Native)))
     }
 
     /// Whether native multicast, which has lost to unicast, is to show if it still brings so little.

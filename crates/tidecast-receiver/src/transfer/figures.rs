@@ -6,15 +6,17 @@ use tidecast_wire::code::ROW_BYTES;
 use tidecast_wire::crowding::PathReport;
 use tidecast_wire::layer_set::LayerSet;
 use tidecast_wire::message::Measurements;
-use tidecast_wire::reception::Obstacle;
+use tidecast_wire::reception::{Obstacle, Slowness};
 use tidecast_wire::time::Time;
 
 use super::Transfer;
+use crate::account::Standing;
 use crate::event::{Event, PathEstimate, Progress, TimeSpent};
 use crate::membership::Channel;
 use crate::outbox::Outbox;
 use crate::policy::{LineUse, Wanted};
-use crate::tuning::SILENCE;
+use crate::tuning::{FULL, SILENCE};
+use crate::ways::Yield;
 
 impl Transfer {
     pub fn progress(&self) -> Progress {
@@ -26,7 +28,8 @@ impl Transfer {
             proven_bytes: self.ledger.proven_bytes(),
             received_bytes: self.ledger.received_bytes(),
             total_bytes: self.layout.length(),
-            multicast_bytes: self.account.channel_packets * self.layout.symbol_size() as u64,
+            multicast_bytes: (self.account.channel_packets + self.account.copies)
+                * self.layout.symbol_size() as u64,
             unicast_bytes: self.account.unicast_bytes,
             mirror_bytes: 0,
             hash_bytes: self.account.hash_bytes,
@@ -42,12 +45,14 @@ impl Transfer {
         let channel = self.membership.granted();
         let missing = (self.ledger.needed_rows() * ROW_BYTES as u64) >> self.layout.block_log2();
         let heard_until = self.membership.read_delay.heard_until(now);
+        let (line_bps, is_last) = (self.rate.line_bps().unwrap_or(0.0), self.ledger.is_complete());
         Measurements {
+            cause: self.account.slowness(line_bps.max(self.lines.0)).filter(|_| is_last),
             elapsed_ms: (now - self.started).as_millis() as u64,
             missing_blocks: (missing as u32).max(u32::from(!self.ledger.is_complete())),
             channel_packets: self.account.channel_packets,
             unicast_bytes: self.account.unicast_bytes,
-            line_bps: self.rate.line_bps().unwrap_or(0.0) as u64,
+            line_bps: if is_last { self.account.line_bps(line_bps) } else { line_bps } as u64,
             channel_bps: channel.map_or(0.0, Channel::joined_bps) as u64,
             layers: self.layers_in_reach,
             is_idle: false,
@@ -108,18 +113,61 @@ impl Transfer {
         self.account.time_spent(&self.layout, self.ledger.received_bytes(), self.line_bps())
     }
 
-    pub(super) fn account_for(&mut self, now: Time, outbox: &mut Outbox) {
-        let (line_bps, channel) = (self.line_bps(), self.membership.granted());
+    /// See [`Yield`].
+    pub fn yield_of_way(&self) -> Option<Yield> {
+        let is_provider_free = self.status.spare_unicast && !self.is_held_by_link();
+        let is_by_edge = !self.fetches.sources.is_accepted();
+        (self.is_by_unicast && is_by_edge && is_provider_free).then(|| Yield {
+            useful_bits: self.account.useful_bits(&self.layout),
+            missing_bits: 8.0 * (self.ledger.needed_rows() * ROW_BYTES as u64) as f64,
+            slowest_line_bps: self.lines.0,
+        })
+    }
+
+    fn is_held_by_link(&self) -> bool {
+        self.links.is_full() || self.status.jammed || self.breaker.blames_link()
+    }
+
+    /// The likeliest reason if the line is not full of useful bytes now.
+    fn cause(&self, now: Time, is_restrained: bool) -> Slowness {
+        let (latest, advice) = (self.account.latest, self.status.advice);
+        let is_held_back = self.joined_bps() < FULL * self.rate.available_bps();
+        let is_short =
+            (advice.is_short || advice.is_crowded) && (is_held_back || self.is_by_unicast);
+        match () {
+            () if is_restrained => Slowness::Console,
+            () if self.is_held_by_link() => Slowness::SharedLink,
+            () if now - self.last_progress > 2 * SILENCE => Slowness::Outage,
+            () if self.rate.is_stuck() => Slowness::OldQuerier,
+            () if latest.is_doubled() => Slowness::DoubledMulticast,
+            () if is_short => Slowness::SharedLink,
+            () if self.is_by_unicast => Slowness::Unicast,
+            () if self.rate.is_sharing() => Slowness::OtherDownload,
+            () if !self.gateway.lag().is_zero() => Slowness::SlowJoins,
+            () if latest.is_lossy() => Slowness::Loss,
+            () => Slowness::Line,
+        }
+    }
+
+    /// The application or the disk may have `restrained` it.
+    pub(super) fn account_for(&mut self, now: Time, is_restrained: bool, outbox: &mut Outbox) {
+        let line_bps = self.line_bps();
         if self.ledger.needed_rows() == 0 {
             self.account.pause();
             self.account.decoding = (now - self.last_needed).as_secs_f64();
         } else {
             self.last_needed = now;
-            let joined_bps = channel.map_or(0.0, Channel::joined_bps);
-            let taken_bps = if self.is_by_unicast { line_bps } else { joined_bps };
-            // Startup's figure for the line is not yet the line's.
-            if self.rate.line_bps().is_some() {
-                self.account.review(now, line_bps, taken_bps);
+            let is_filled = self.rate.line_bps().is_some() && self.joined_bps() >= FULL * line_bps;
+            let standing = Standing {
+                line_bps: line_bps.max(self.lines.0),
+                is_full: self.is_by_unicast || is_filled,
+                cause: self.cause(now, is_restrained),
+            };
+            let cause = self.account.review(now, &self.layout, standing);
+            // The application knows of its own caps, and is told apart when nothing comes.
+            let cause = cause.filter(|it| !matches!(it, Slowness::Console | Slowness::Outage));
+            if let Some(cause) = cause.filter(|it| self.told_cause.replace(*it) != Some(*it)) {
+                outbox.event(Event::Slow(cause));
             }
         }
         let estimate = PathEstimate {

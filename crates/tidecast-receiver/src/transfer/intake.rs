@@ -26,8 +26,10 @@ impl Transfer {
     pub fn hear_channel(&mut self, at: Time, packet: &mut [u8], outbox: &mut Outbox) -> Option<()> {
         self.count(packet);
         self.membership.read_delay.latest = at;
-        self.listen(at, outbox, |channel, mut listener| channel.hear(at, packet, &mut listener))??;
-        self.account.channel_packets += 1;
+        let is_copy = self.listen(at, outbox, |channel, mut listener| {
+            channel.hear(at, packet, &mut listener)
+        })??;
+        *if is_copy { &mut self.account.copies } else { &mut self.account.channel_packets } += 1;
         self.pauses.note_packet(at);
         Some(())
     }

@@ -137,7 +137,7 @@ impl Transfer {
         let plan = self.membership.plan();
         let rate = |layer| plan.rate_bps(&self.layout, layer).max(1) as f64;
         let rates = Vec::from_iter((0..plan.ordinary_layers()).map(rate));
-        let menu = Menu::new(&rates, plan.ordinary_layers(), usize::MAX);
+        let menu = Menu::new(&rates, usize::MAX);
         let has_channel = allowed.multicast && menu.has_any();
         self.membership.choose(now, has_channel.then_some(0), outbox);
         let Some(channel) = self.membership.granted_mut() else { return };

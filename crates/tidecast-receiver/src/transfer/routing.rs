@@ -22,6 +22,9 @@ impl Transfer {
         let Some(reception) = reception else {
             return self.routes.rest(now, outbox);
         };
+        if self.rate.is_stuck() {
+            return;
+        }
         // Any layer would keep a collapsed link full.
         if (self.breaker.suspects_link(now) || now < self.links.held_until)
             && !self.routes.takes_layers()
@@ -34,7 +37,7 @@ impl Transfer {
             channel.hold(now, |_| false, (&self.gateway, false), outbox);
             channel.sampler.forget();
         }
-        let (Switch::Failover(route) | Switch::Trial(route) | Switch::Back(route, _)) = switch;
+        let (Switch::Failover(route) | Switch::Trial(route) | Switch::Back(route)) = switch;
         self.routes.switch(now, route, &mut self.gateway, outbox);
         self.monitor.forget();
         // No packet will prompt the turn that joins layers through a repeater.
@@ -45,13 +48,10 @@ impl Transfer {
         if !self.rate.is_silent() || !self.routes.takes_layers() {
             self.rate = RateController::new(now, self.lines.0, self.layout.packet_bits() as f64);
         }
-        if !matches!(switch, Switch::Failover(_)) {
+        if matches!(switch, Switch::Failover(_)) {
+            self.has_recalled &= self.account.channel_packets > 0;
+        } else {
             self.route_clear_at = now + reception.clears_in;
-        }
-        if let Switch::Back(_, gave_bps) = switch
-            && gave_bps >= reception.poor_bps
-        {
-            self.rate.start_from(now, gave_bps);
         }
     }
 
@@ -59,7 +59,8 @@ impl Transfer {
     pub(super) fn first_step(&self, now: Time) -> Option<LayerIndex> {
         let plan = self.membership.plan();
         let rate = |layer: &LayerIndex| plan.rate_bps(&self.layout, *layer) as f64;
-        let highest = self.rate.layers().iter().last()?;
+        let highest =
+            self.rate.layers().iter().last().filter(|_| self.rate.line_bps().is_none())?;
         let most_bps = self.routes.first_step_bps(self.route_clock(now), rate(&highest))?;
         (0..highest).rfind(|layer| rate(layer) <= most_bps)
     }
@@ -109,7 +110,8 @@ impl Transfer {
         let most_bps = menu.only(self.status.open(channel.index)).most_bps();
         // Where unicast has shown that the line has more room, any rate is poor.
         let has_room = self.rate.leaves_line_to_unicast() && !self.rate.is_silent();
-        let line_bps = if has_room { most_bps } else { self.lines.0.min(most_bps) };
+        let is_doubled = self.account.latest.is_doubled();
+        let line_bps = if has_room || is_doubled { most_bps } else { self.lines.0.min(most_bps) };
         Some(Reception {
             now,
             clock: self.route_clock(now),
@@ -122,6 +124,10 @@ impl Transfer {
             measured_bps: self.rate.measured_bps(),
             capacity_bps: self.rate.capacity_bps(),
             flowing_bps: channel.flowing_bps(),
+            is_doubled,
+            is_joining: takes_layers
+                && (channel.delivering() == 0 || self.rate.is_rising())
+                && !self.gateway.lag().is_zero(),
             queue: self
                 .queue()
                 .max(Duration::from_secs_f64(self.monitor.last_queue.clamp(0.0, 60.0))),

@@ -5,8 +5,11 @@ use std::time::Duration;
 use tidecast_wire::time::Time;
 
 use super::{Allowed, Transfer, cap};
+use crate::event::Route;
+use crate::home::Home;
 use crate::membership::Channel;
 use crate::outbox::{Command, Outbox};
+use crate::path::LineMemory;
 use crate::policy::{Conditions, HeadStart, Menu, Supply, Turn, Wanted, is_small};
 use crate::tuning::{FEWEST_PACKETS, HASH_SHARE, MARGIN, SILENCE};
 
@@ -27,6 +30,7 @@ impl Transfer {
             self.gateway.leaves_fast = Some(true);
             self.rate.start_from(now, carried_bps as f64);
         }
+        self.recall(now, allowed.home.memory);
         // Layers make room for wanted blocks, unless unicast already has most of the line.
         let makes_room = self.rate.line_bps().is_some() && !self.rate.leaves_line_to_unicast();
         let [available_bps, line_bps] =
@@ -63,9 +67,9 @@ impl Transfer {
         if let Some(menu) = self.pass_breaker(now, menu, outbox)
             && self.routes.takes_layers()
         {
-            self.hold_layers(now, awake_since, menu, outbox);
+            self.hold_layers((now, awake_since), menu, allowed.home, outbox);
         }
-        self.routes.offer(allowed.router, &self.status.repeaters);
+        self.routes.offer(allowed.home.router, &self.status.repeaters);
         self.review_routes(now, menu, outbox);
         self.is_by_unicast = is_active && (lacks_channel || self.rate.takes_unicast());
         if was_by_unicast && !self.is_by_unicast {
@@ -84,6 +88,33 @@ impl Transfer {
         };
         self.layers_in_reach =
             if has_use { menu.layers_for(reach_bps).max(probed) as u8 } else { 0 };
+    }
+
+    /// Hands rate control what an earlier download found, unless it has looked for itself by now.
+    fn recall(&mut self, now: Time, memory: Option<LineMemory>) {
+        let is_fresh = self.rate.layers().is_empty() && self.rate.line_bps().is_none();
+        let Some(memory) = memory.filter(|_| is_fresh && !self.has_recalled) else { return };
+        self.has_recalled = true;
+        if self.routes.current() == Route::Native {
+            self.gateway.recall(now, &memory);
+        }
+        self.rate.recall(
+            now,
+            &LineMemory { rate_bps: memory.rate_bps.min(2 * self.lines.1 as u64), ..memory },
+        );
+    }
+
+    pub fn line_memory(&self) -> Option<LineMemory> {
+        let has_waited = self.rate.is_silent() && self.rate.layers().height() == 1;
+        if has_waited && self.account.channel_packets == 0 {
+            return Some(LineMemory { lacks_multicast: true, ..LineMemory::default() });
+        }
+        let memory = self.rate.memory()?;
+        Some(if self.routes.current() == Route::Native {
+            self.gateway.remember(memory)
+        } else {
+            memory
+        })
     }
 
     /// Whether wanted blocks have the whole line, since no channel has been joined yet.
@@ -129,7 +160,7 @@ impl Transfer {
         let plan = self.membership.plan();
         let rate = |layer: usize| plan.rate_bps(&self.layout, layer as u8).max(1) as f64;
         let rates: Vec<_> = (0..plan.layers.len()).map(rate).collect();
-        let mut menu = Menu::new(&rates, plan.ordinary_layers(), self.gateway.max_groups(now));
+        let mut menu = Menu::new(&rates, self.gateway.max_groups(now));
         (menu.limit_bps, menu.leave_delay) = (limit_bps, self.gateway.leave_delay().as_secs_f64());
         menu.least_bps =
             (FEWEST_PACKETS * self.layout.packet_bits() as f64).min(self.lines.0 / 2.0);
@@ -149,7 +180,11 @@ impl Transfer {
         // What its own slow leaves crowd out is no sign of a collapse, and a trip would not hasten them.
         self.breaker.crowded_out = 1.0 - self.rate.room_beside_leaves(now);
         let due_bps = joined_bps * (1.0 - self.breaker.crowded_out);
-        if self.breaker.review(heard_until, due_bps / packet_bits, least / packet_bits) {
+        // Nor would it hasten leaves that are ignored.
+        let can_relieve = !self.rate.is_stuck() || self.breaker.is_open();
+        if can_relieve
+            && self.breaker.review(heard_until, due_bps / packet_bits, least / packet_bits)
+        {
             outbox.commands.push_back(Command::Ping);
         }
         if self.breaker.is_open() || self.breaker.is_resting() {
@@ -164,19 +199,28 @@ impl Transfer {
         Some(menu)
     }
 
-    fn hold_layers(&mut self, now: Time, awake_since: Time, menu: Menu, outbox: &mut Outbox) {
+    fn hold_layers(
+        &mut self,
+        (now, awake_since): (Time, Time),
+        menu: Menu,
+        home: Home,
+        outbox: &mut Outbox,
+    ) {
         let heard_until = self.membership.read_delay.heard_until(now);
         let is_clear = now >= self.route_clear_at
             && self.membership.released_at.is_none_or(|at| now - at >= self.known_leave_delay());
         let Some(channel) = self.membership.granted_mut().filter(|_| is_clear) else { return };
-        let loss = self.monitor.since(now - 2 * SILENCE).loss();
+        let loss =
+            if self.rate.is_stuck() { 1.0 } else { self.monitor.since(now - 2 * SILENCE).loss() };
         channel.watch(now, (heard_until, awake_since), (&mut self.gateway, loss), outbox);
         self.gateway.is_masked = self.pauses.is_recent(now);
+        let are_groups_stuck = self.routes.current() == Route::Native
+            && home.old_querier.is_some_and(|since| !self.gateway.has_joined_since(since));
         let held = self.rate.layers();
         let layers = self.rate.decide(Conditions {
             now,
             menu: menu.only(self.status.open(channel.index)),
-            link: self.links.word(now, menu, &self.status, channel.index),
+            link: self.links.word(now, menu, (&self.status, channel.index), &mut self.monitor),
             housemates: channel.layers_on(self.routes.housemates_groups(now)),
             monitor: &mut self.monitor,
             gateway: &mut self.gateway,
@@ -185,6 +229,7 @@ impl Transfer {
             silence: channel.time_unmeasured(heard_until),
             unicast_bytes: self.account.unicast_bytes,
             spare_unicast: self.status.allows_bulk_unicast(),
+            are_groups_stuck,
         });
         let limits = (&self.gateway, self.rate.may_overfill());
         let first_step = self.first_step(now);

@@ -51,7 +51,7 @@ impl Transfer {
             && self.monitor.last_queue < QUEUE.0
             && channel.silence(known) < SILENCE / 4;
         let seconds_left = 8.0 * needed as f64 / channel.joined_bps().max(1.0);
-        let pause = match self.rate.may_overfill() {
+        let pause = match !self.rate.is_at_rest() || self.rate.follows_housemate() {
             true => SAMPLE.0,
             false if is_calm => Duration::from_secs_f64(seconds_left / 2.0).clamp(SAMPLE.0, CALM),
             false => SILENCE / 4,

@@ -10,6 +10,9 @@ use tidecast_wire::layout::MAX_OBJECT_BYTES;
 
 use super::{Size, Word, lab, random_links};
 
+/// The words that also suit a scenario of the lab, and random links.
+const GO_WITH_ANY: [&str; 3] = ["lower-effort", "remembers", "misremembers"];
+
 /// A kind of home, crowd and shared link. Rates are real ones, before they are scaled.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Case {
@@ -65,9 +68,12 @@ impl Case {
 
     fn check_random_links(&self) -> Result<(), String> {
         let is_size = |part: &&str| part.starts_with("gb=") || part.starts_with("scale=");
-        let others = self.name.split('+').filter(|part| !is_size(part) && *part != "lower-effort");
+        let others =
+            self.name.split('+').filter(|part| !is_size(part) && !GO_WITH_ANY.contains(part));
         if others.count() > 1 {
-            return Err("random links go only with `gb`, `scale` and `lower-effort`".into());
+            return Err(
+                "random links go only with `gb`, `scale`, `lower-effort` and a memory".into()
+            );
         }
         match (self.gb, self.scale) {
             (Some(gb), _) if !(0.1..=60.0).contains(&gb) => {
@@ -85,15 +91,16 @@ impl Case {
             return self.check_random_links();
         }
         let parts = || self.name.split('+');
-        let suits_lab =
-            |part: &str| ["lab=", "sample=", "lower-effort"].iter().any(|it| part.starts_with(it));
+        let suits_lab = |part: &str| {
+            ["lab=", "sample="].iter().chain(&GO_WITH_ANY).any(|it| part.starts_with(it))
+        };
         let bytes = self.gb.map_or(Size::USUAL.bytes, |gb| gb * 1e9);
         let is_empty = |lab, seed| {
             lab::scenario(lab, self.sample, seed).is_ok_and(|it| it.customers.is_empty())
         };
         let problem = match &self.lab {
             Some(_) if !parts().all(suits_lab) => {
-                "`lab` goes only with `sample` and `lower-effort`"
+                "`lab` goes only with `sample`, `lower-effort` and a memory"
             }
             Some(lab) if (0..self.sample as u64).any(|seed| is_empty(lab, seed)) => {
                 "`sample` leaves some seeds no console"

@@ -6,6 +6,7 @@
 mod best;
 mod case;
 mod draw;
+mod earlier;
 mod figures;
 mod home_kind;
 mod lab;
@@ -26,7 +27,8 @@ pub use word::{Word, vocabulary};
 
 /// Plays one seed of a case. With `trace`, it prints what happens.
 pub fn play(case: &Case, size: Size, seed: u64, trace: bool) -> Figures {
-    let scenario = scenario(case, size, seed);
+    let mut scenario = scenario(case, size, seed);
+    earlier::remember(case, &mut scenario);
     let outcome = crate::run(&scenario, trace).expect("a measured run lists its breaches");
     Figures::new(&scenario, &outcome)
 }

@@ -49,6 +49,10 @@ pub enum Word {
     PoorFamily,
     /// Each two consoles have another of the kinds of home that the rows under `lone/` have.
     AnyHome,
+    /// Each console remembers an earlier download, when its line and links were idle.
+    Remembers,
+    /// The same, but the line then had between a third and three times its rate.
+    Misremembers,
     /// Multicast does not reach the home.
     NoMulticast,
     /// A policer, which has no queue.
@@ -166,8 +170,8 @@ Settings:
   basic=MBIT        The access point's basic rate
   skew=MS           Every second group arrives this much later
   disk=KIND         hard-disk, emmc, sata, nvme, or mixed for each in turn
-  lab=FILE.toml     A scenario of the lab. It goes only with sample and lower-effort
+  lab=FILE.toml     A scenario of the lab. It goes only with sample, lower-effort and the words for memory
   sample=N          One in N of that scenario's access links, which the seed picks
 
-A word for random links goes only with gb, scale and lower-effort. It has gb=4 and scale=50 by default.
+A word for random links goes only with gb, scale, lower-effort and those. It has gb=4 and scale=50 by default.
 ";

@@ -105,6 +105,9 @@ impl World<'_> {
                 Trouble::Want(console, range) => {
                     consoles[*console].restraints.wanted.push(range.clone())
                 }
+                Trouble::IgnoreMembership(console) => {
+                    consoles[*console].restraints.has_old_querier = true
+                }
                 Trouble::WaitForTurn(console) => consoles[*console].restraints.lacks_line = true,
                 Trouble::BlockUdp(console, firewall) => {
                     consoles[*console].restraints.firewall = Some(*firewall)
@@ -152,7 +155,6 @@ impl World<'_> {
                 | Trouble::Backbone(_)
                 | Trouble::Link(..)
                 | Trouble::ExpireGroups(_)
-                | Trouble::IgnoreMembership(_)
                 | Trouble::DoubleMulticast(_)
                 | Trouble::StopRival(_)
                 | Trouble::WrongMap(_)

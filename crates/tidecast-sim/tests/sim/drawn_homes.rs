@@ -1,4 +1,4 @@
-//! Homes whose paths misbehave. Each known issue here was first measured on the real programs.
+//! Homes whose paths misbehave. Each fault here was first measured on the real programs.
 
 use tidecast_sim::Entry;
 use tidecast_sim::bench::{Download, Size, play};
@@ -20,30 +20,22 @@ fn unicast_fills_a_line_that_reorders() {
     assert_quick("reordering", "bare+no-multicast+line=100+gb=0.12+scale=1", 1.6);
 }
 
-/// A known issue. The console takes the copies for a slower line.
 #[test]
-#[should_panic(expected = "slower than its path allows")]
 fn doubled_multicast_costs_little() {
     assert_quick("doubled", "bare+line=50+gb=0.2+scale=4", 1.5);
 }
 
-/// A known issue. The console leaves layers that still fill its line.
 #[test]
-#[should_panic(expected = "slower than its path allows")]
 fn leaves_that_stop_acting_cost_little() {
     assert_quick("stuck-leaves", "bare+line=50+gb=0.2+scale=4", 1.5);
 }
 
-/// A known issue. The second family is dialled only while no edge answers.
 #[test]
-#[should_panic(expected = "slower than its path allows")]
 fn a_poor_address_family_is_left() {
     assert_quick("poor-family", "bare+line=50+gb=0.05+scale=4", 3.0);
 }
 
-/// A known issue. The console gives up on a join before it has acted.
 #[test]
-#[should_panic(expected = "came by unicast")]
 fn a_home_with_slow_joins_keeps_to_multicast() {
     assert!(download("bare+line=50+gb=0.2+scale=1").unicast_percent < 1.0);
     let download = download("slow-joins+bare+line=50+gb=0.2+scale=1");

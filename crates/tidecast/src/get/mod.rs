@@ -256,6 +256,9 @@ impl Get {
                 Ok(News::Event(Event::Rerouted(tidecast_console::Route::Unicast))) => {
                     meter.say("Multicast is slow here, as on much Wi-Fi, so this comes by unicast")
                 }
+                Ok(News::Event(Event::Slow(cause))) => {
+                    meter.say(&format!("This is slower than it could be: {cause}"))
+                }
                 Ok(News::Event(Event::Rerouted(route))) => {
                     meter.say(&format!("Channels now come by {route}"))
                 }

@@ -9,6 +9,7 @@ use tidecast_wire::time::Time;
 
 use super::RateController;
 use super::drain::{Cause, Drain};
+use super::estimator::Limit;
 use super::gauge::Congestion;
 use super::state::State;
 use super::view::View;
@@ -53,6 +54,11 @@ impl Climb {
     /// A climb from next to nothing.
     pub fn start() -> Self {
         Self { origin: LayerSet::NONE, origin_bps: 0.0, previous: LayerSet::NONE, step: DOUBLING }
+    }
+
+    /// Whether this step is meant to pass the line's limit only just.
+    pub fn is_gentle(&self) -> bool {
+        (LEAST_STEP / 2.0..=LEAST_STEP).contains(&self.step)
     }
 
     /// A climb from `held`, and the layers of its first step, which brings over `origin_bps`.
@@ -177,7 +183,7 @@ impl RateController {
     }
 
     /// Takes a step to these `layers`, or a smaller one where they are far past the line's best.
-    /// That may take a swap of layers, if leaves are fast.
+    /// That may take a swap of layers.
     pub(super) fn take_step(&mut self, mut climb: Climb, mut layers: LayerSet) {
         let best_bps = (1.0 + PROBE_STEP.1) * self.beliefs.line_bps;
         if self.menu.leave_delay > 0.0
@@ -192,33 +198,48 @@ impl RateController {
         if self.menu.leave_delay > 0.0 && passed.contains(&(FULL * self.beliefs.line_bps)) {
             climb.step = LEAST_STEP;
         }
+        let gentler = match self.menu.leave_delay == 0.0 {
+            true => self.quick_swap(climb, layers),
+            false => self.slow_swap(climb, layers),
+        };
+        self.probing.has_probed |= climb.origin_bps > 0.0;
+        self.enter(State::Climb(climb), gentler.unwrap_or(layers));
+    }
+
+    fn quick_swap(&self, climb: Climb, layers: LayerSet) -> Option<LayerSet> {
         let from_bps = self.rate().max(climb.origin_bps).max(self.beliefs.line_bps);
         let [least_bps, most_bps] = [(climb.step / 2.0).min(GENTLE_STEP / 2.0), GENTLE_STEP]
             .map(|step| (1.0 + step) * from_bps);
         let is_harsh =
             self.menu.rate(layers) > most_bps && self.rate() < 2.0 * self.beliefs.line_bps;
-        let swaps = is_harsh && self.menu.leave_delay == 0.0;
-        let gentle = swaps.then(|| self.menu.just_past(self.layers, least_bps, most_bps)).flatten();
-        self.enter(State::Climb(climb), gentle.unwrap_or(layers));
+        is_harsh.then(|| self.menu.just_past(self.layers, least_bps, most_bps))?
+    }
+
+    /// Small layers make way for a larger one, which is joined once they have gone. A step that fails
+    /// then overfills the line so little that its slow leave gives a game no lag.
+    fn slow_swap(&self, climb: Climb, layers: LayerSet) -> Option<LayerSet> {
+        let from_bps = self.rate().max(climb.origin_bps);
+        let [least_bps, most_bps] = [1.0, 2.0].map(|steps| (1.0 + steps * LEAST_STEP) * from_bps);
+        let is_harsh = climb.is_gentle() && self.menu.rate(layers) > most_bps;
+        let is_cheap = |it: &LayerSet| self.menu.waste(self.layers, *it) < SWAP_WASTE;
+        is_harsh.then(|| self.menu.just_past(self.layers, least_bps, most_bps))?.filter(is_cheap)
     }
 
     /// Takes the next step, after one that was carried.
     fn go_on(&mut self, climb: Climb) {
-        let ceiling = self.beliefs.ceiling.filter(|ceiling| !ceiling.is_below(self.layers));
-        let menu = ceiling.map_or(self.menu, |ceiling| self.menu.first(ceiling.layers));
-        let (next, rate) = (climb.next(&menu, self.layers), self.rate());
-        // A deep bucket may yet be hiding the line's limit.
-        let hold = if ceiling.is_some() { STEADY_SPAN } else { 2 * STEADY_SPAN };
+        let (next, rate) = (climb.next(&self.menu, self.layers), self.rate());
+        let next = next.filter(|(_, layers)| self.may_leap_to(*layers));
+        // A deep bucket may yet be hiding the line's limit, unless it is a link that ends the climb.
+        let hold = if self.link.is_short { SILENCE } else { 2 * STEADY_SPAN };
         if next.is_none() && self.now - self.changed < hold {
             return;
         }
-        let beliefs = &mut self.beliefs;
-        (beliefs.available_bps, beliefs.is_policed, beliefs.ceiling) = (rate, false, ceiling);
+        self.beliefs.step_carried(rate);
         match next {
             Some((climb, layers)) => self.take_step(climb, layers),
             None => {
-                beliefs.carried(self.now, rate);
-                self.settle(menu.settle(rate * (1.0 + LEAST_STEP), self.layers));
+                self.beliefs.carried(self.now, self.beliefs.available_bps);
+                self.settle(self.menu.settle(rate * (1.0 + LEAST_STEP), self.layers));
             }
         }
     }
@@ -230,6 +251,14 @@ impl RateController {
         view: &View<'_>,
         gateway: &mut Gateway,
     ) {
+        if self.is_held_back() && congestion.carried > 1.0 - PROBE_STEP.0 {
+            return self.enter(State::Steady, self.layers);
+        }
+        // A slight overload can wait for word of a link, which would spoil a measurement.
+        let may_be_link = view.is_crowded && self.beliefs.limit != Limit::Confirmed;
+        if may_be_link && congestion.carried > 1.0 - PROBE_STEP.1 && view.heard < WORD_DELAY {
+            return;
+        }
         // Far less gets through after a swap if the layers that it left are still on the line.
         let has_swapped =
             self.menu.rate(climb.previous.without(self.layers)) > PROBE_STEP.1 * self.rate();
@@ -256,32 +285,17 @@ impl RateController {
         }
         let fitted_bps = climb.origin_bps.max(self.menu.rate(climb.previous));
         let congestion = self.beliefs.allow_for_others(congestion, fitted_bps);
-        // What the line is known to carry can be no link's share, and edges look after a crowded link.
-        let is_link = !self.link.is_crowded
-            && self.beliefs.ceiling.is_some_and(|it| it.explains(self.layers, congestion))
-            && (congestion.carried_bps / self.beliefs.line_bps - 1.0).abs() > LEAST_STEP;
-        let (layers, available_bps) = match climb.gained_nothing(congestion) {
-            true => (climb.origin, climb.origin_bps),
-            false if is_link => (climb.previous, self.menu.rate(climb.previous)),
-            false => {
-                let drain = self.plan_cut(congestion, Cause::Rise, climb.previous);
-                return self.undo_rise(drain, view);
-            }
-        };
-        self.beliefs.available_bps = available_bps;
-        self.undo_rise(Drain::new(congestion, Cause::Rise, layers, layers), view);
-    }
-
-    pub(super) fn undo_rise(&mut self, mut drain: Drain, view: &View<'_>) {
-        drain.times_leaves = self.last_leave.is_none_or(|at| self.now - at > SLOW_LEAVE);
-        match view.may_retreat && drain.times_leaves && drain.congestion.queue > 0.0 {
-            true => self.retreat(drain),
-            false => self.drain(drain),
+        if !climb.gained_nothing(congestion) {
+            let drain = self.plan_cut(congestion, Cause::Rise, climb.previous);
+            return self.undo_rise(drain, view);
         }
+        self.beliefs.allow(climb.origin_bps);
+        self.undo_rise(Drain::new(congestion, Cause::Rise, climb.origin, climb.origin), view);
     }
 
     /// Learns the depth of the line's token bucket from a rise that has met congestion.
     pub(super) fn measure_bucket(&mut self, end: Congestion, view: &View<'_>) {
-        self.beliefs.measure_bucket(end, &view.samples.since(self.rise.began()), self.packet_bits);
+        let rise = view.samples.since(self.rise.began());
+        self.beliefs.measure_bucket(end, &rise, self.packet_bits);
     }
 }

@@ -1,17 +1,17 @@
 //! Taking less than the bottleneck carried, which empties its queue and tests the congestion's cause.
+//!
+//! A drain gives up only a few percent, so a queue that stays may be a slow leave's or another flow's.
+//! Until leaves have been timed, it therefore begins with a *retreat*. That gives up so much that the
+//! queue falls as soon as the leave takes effect.
 
 use std::time::Duration;
 
-use tidecast_wire::time::Time;
-
 use super::RateController;
-use super::ceiling::Ceiling;
 use super::climb::Climb;
 use super::gauge::Congestion;
-use super::overflow::Overflow;
 use super::state::State;
-use super::view::{Conditions, View};
-use crate::path::Window;
+use super::view::View;
+use crate::path::{Gateway, Window};
 use crate::policy::layers::{LayerSet, Menu};
 use crate::tuning::*;
 
@@ -25,9 +25,11 @@ pub(super) struct Drain {
     /// Whether the congestion was the first to measure the line.
     is_first: bool,
     /// Whether a prompt cure shows that leaves are fast. It may instead be an earlier leave's doing.
-    pub times_leaves: bool,
+    times_leaves: bool,
+    /// While it retreats, the most seconds of queue so far.
+    retreat_peak: Option<f64>,
     /// Whether a retreat has just shown that they are, and emptied most of the queue.
-    pub has_retreated: bool,
+    has_retreated: bool,
     /// The most that has come while the queue fell.
     fastest_bps: f64,
     /// How long the cut took to bring any relief.
@@ -42,7 +44,8 @@ pub(super) enum Cause {
     Other,
 }
 
-pub(super) enum Outcome {
+#[derive(Clone, Copy)]
+enum Outcome {
     Cured,
     /// Less gets through than before the cut, so the line has slowed again.
     Worse(Congestion),
@@ -65,6 +68,7 @@ impl Drain {
             then,
             is_first: false,
             times_leaves: false,
+            retreat_peak: None,
             has_retreated: false,
             fastest_bps: 0.0,
             relief: None,
@@ -72,7 +76,7 @@ impl Drain {
     }
 
     /// Whether the queue began to fall at once.
-    pub fn works_promptly(&self) -> bool {
+    fn works_promptly(&self) -> bool {
         self.relief.is_some_and(|relief| self.congestion.is_prompt(relief))
     }
 
@@ -93,11 +97,6 @@ impl Drain {
         if is_swap && menu.waste(eased, self.then) > 1.0 { self.then } else { eased }
     }
 
-    /// Whether the console has kept a higher layer than it had before its own rise.
-    fn has_raised(&self) -> bool {
-        self.cause != Cause::Other && self.then.height() > self.before.height()
-    }
-
     /// Whether leaves are fast, if this cure shows. Congestion that it did not cause may have ended by itself.
     fn shows_fast_leaves(&self) -> Option<bool> {
         let is_shown =
@@ -107,7 +106,7 @@ impl Drain {
             .filter(|is_fast| is_shown && (self.times_leaves || !is_fast))
     }
 
-    pub fn review(&mut self, view: &View<'_>) -> Option<Outcome> {
+    fn review(&mut self, view: &View<'_>) -> Option<Outcome> {
         let (View { gauge, window, age, .. }, Congestion { queue, loss, .. }) =
             (view, self.congestion);
         let span = if queue > 0.0 { SAMPLE.0 * 3 } else { gauge.time_to_lose(loss) };
@@ -144,7 +143,7 @@ impl Drain {
             && 1.0 - still.carried < overload / 2.0
             && !gauge.is_overflowing(&latest)
             || self.has_retreated;
-        let is_undone = self.cause != Cause::Other && !self.has_raised() && !has_eased;
+        let is_undone = self.cause == Cause::Rise && !has_eased;
         let leave = if is_undone { SLOW_LEAVE.as_secs_f64() } else { view.menu.leave_delay };
         let wait =
             Duration::from_secs_f64(leave * ROUND.div_duration_f64(SLOW_LEAVE) + queue.min(1.0))
@@ -191,109 +190,166 @@ impl RateController {
         cause: Cause,
         before: LayerSet,
     ) -> Drain {
-        self.beliefs.available_bps = congestion.carried_bps * (1.0 - MARGIN);
-        let is_first = self.line_bps().is_none();
-        if is_first {
-            self.beliefs.line_doubted_until = self.now + BASE_MEMORY;
-            self.beliefs.carried(self.now, self.beliefs.available_bps);
-        }
+        let is_first = self.beliefs.cut_to(self.now, congestion);
         Drain { is_first, ..Drain::new(congestion, cause, before, self.fit()) }
     }
 
-    pub(super) fn drain(&mut self, drain: Drain) {
+    fn drain(&mut self, drain: Drain) {
         let usual = || drain.layers(&self.menu, self.layers, self.beliefs.available_bps);
         let layers = self.layers_to_follow(drain.congestion.queue).unwrap_or_else(usual);
         self.enter(State::Drain(drain), layers);
     }
 
-    pub(super) fn drained(
+    /// Ends the congestion that its own rise has made.
+    pub(super) fn undo_rise(&mut self, mut drain: Drain, view: &View<'_>) {
+        drain.times_leaves = self.last_leave.is_none_or(|at| self.now - at > SLOW_LEAVE);
+        if !(view.may_retreat && drain.times_leaves && drain.congestion.queue > 0.0) {
+            return self.drain(drain);
+        }
+        let rate_bps = (1.0 - DRAIN_SHARE.1) * self.beliefs.available_bps;
+        let layers = self.menu.fit(rate_bps, self.layers, LEAST_SHARE);
+        self.enter(State::Drain(Drain { retreat_peak: Some(0.0), ..drain }), layers);
+    }
+
+    pub(super) fn review_drain(
         &mut self,
-        drain: Drain,
-        outcome: Outcome,
-        conditions: &mut Conditions<'_>,
-    ) {
-        let (now, is_own) = (self.now, drain.cause == Cause::Rise);
-        let restored_bps = self.menu.rate(drain.before).max(self.beliefs.available_bps);
-        let (is_first, leaves_fast) =
-            (drain.is_first, conditions.gateway.leaves_fast == Some(true));
+        mut drain: Drain,
+        view: &View<'_>,
+        gateway: &mut Gateway,
+    ) -> Option<f64> {
+        if let Some(peak) = drain.retreat_peak.take() {
+            self.review_retreat(drain, peak.max(view.monitor.queue()), view, gateway);
+            return None;
+        }
+        if let Some(line_bps) = view.shared_line_bps().filter(|_| drain.cause == Cause::Other) {
+            self.beliefs.found_whole_line(line_bps, self.beliefs.is_alone_rough);
+            self.share();
+            return None;
+        }
+        let outcome = drain.review(view);
         match outcome {
-            Outcome::Cured => {
-                self.learn_leaves(conditions.gateway, drain.shows_fast_leaves());
-                // Only now is it known that the line, and not a link, carried that much.
-                self.beliefs.carried(now, self.beliefs.available_bps);
-                let queued = self.gauge().queued(&conditions.monitor.since(Time::default()));
-                // A loss that it did not cause may have been the sender's stall.
-                self.beliefs.is_policed = is_own && queued < LOSS && drain.congestion.queue == 0.0;
-                // A shared link that a rise overflows can leave less than the line carried two steps
-                // before. That has measured nothing, so it climbs again.
-                let is_short = is_own
-                    && self.beliefs.line_bps < self.menu.rate(drain.before) / DOUBLING * FULL;
-                // Nor has one that met a line which another console had filled, and has now left.
-                let has_room = is_first && FULL * drain.fastest_bps > drain.congestion.carried_bps;
-                match Climb::begin(&self.menu, self.layers, DOUBLING / 4.0, self.rate())
-                    .filter(|_| is_short || has_room)
-                {
-                    Some((climb, layers)) => self.enter(State::Climb(climb), layers),
-                    None => self.settle(drain.then),
-                }
-            }
-            Outcome::Delay(seconds) => {
-                conditions.monitor.raise_base(seconds);
-                self.accept_loss(0.0, restored_bps);
-            }
-            Outcome::Loss(loss) => self.accept_loss(loss, restored_bps),
-            // What seemed the line's own loss may be this queue's overflow.
-            Outcome::Queued(mut still) | Outcome::Overflowing(mut still)
-                if still.queue > 0.0 && self.beliefs.own_loss > 2.0 * LOSS =>
-            {
-                still.carried_bps *= 1.0 - std::mem::take(&mut self.beliefs.own_loss);
-                self.cut(still, Cause::Other, drain.before);
-            }
-            // A rise crowds out steady flows, and so counts some of what they take as the console's.
-            Outcome::Queued(still) | Outcome::Overflowing(still)
-                if is_own
-                    && leaves_fast
-                    && still.queue > 0.0
-                    && (1.0 - HEAVY_LOSS..1.0 - LOSS).contains(&still.carried) =>
-            {
-                self.beliefs.measure_others(drain.congestion, still);
-                self.cut(self.beliefs.less_others(still), Cause::Other, self.layers);
-                if is_first {
-                    self.beliefs.line_bps = self.beliefs.available_bps;
-                }
-            }
-            // Beside a flow that gives no way, TCP overflows the queue too, but only a little.
-            Outcome::Overflowing(still)
-                if !is_own && still.queue > 0.0 && still.loss < HEAVY_LOSS / 2.0 && leaves_fast =>
-            {
-                self.share()
-            }
-            // The first measurement may have been a little high, or a small flow may have begun.
-            Outcome::Queued(still) if is_own || self.beliefs.cuts.0 < CUTS => {
-                self.beliefs.cuts = (CUTS, now);
-                self.cut(still, Cause::Other, self.layers);
-            }
-            Outcome::Queued(_) => self.share(),
-            // Its own rise took the link's one layer too many.
-            Outcome::Overflowing(_) if drain.has_raised() => {
-                let carried = Some(drain.congestion.carried);
-                self.beliefs.ceiling =
-                    Some(Ceiling { layers: drain.then.height(), set: now, carried });
-                self.lower_ceiling(Overflow::new(self.menu.rate(drain.then)), 1.0);
-            }
+            Some(Outcome::Cured) => self.cured(drain, view, gateway),
+            Some(Outcome::Delay(_)) => self.accept_loss(0.0, drain),
+            Some(Outcome::Loss(loss)) => self.accept_loss(loss, drain),
             // The layers that it left may still be on the line.
-            Outcome::Worse(_) if is_own && leaves_fast => {
-                conditions.gateway.leaves_fast = None;
+            Some(Outcome::Worse(_))
+                if drain.cause == Cause::Rise && gateway.leaves_fast == Some(true) =>
+            {
+                gateway.leaves_fast = None
             }
-            // Its rise has been undone, so this is new.
-            Outcome::Overflowing(still) | Outcome::Worse(still) if is_own => {
-                self.cut(still, Cause::Other, self.layers)
+            Some(Outcome::Worse(still)) => self.cut_again(still, drain),
+            Some(Outcome::Queued(still)) => self.still_congested(still, false, drain, gateway),
+            Some(Outcome::Overflowing(still)) => self.still_congested(still, true, drain, gateway),
+            None if drain.works_promptly() && self.may_follow() => self.follow(),
+            None => self.state = State::Drain(drain),
+        }
+        if let Some(Outcome::Delay(seconds)) = outcome { Some(seconds) } else { None }
+    }
+
+    fn review_retreat(
+        &mut self,
+        mut drain: Drain,
+        peak: f64,
+        view: &View<'_>,
+        gateway: &mut Gateway,
+    ) {
+        let (threshold, queue) = (view.gauge.threshold(), view.monitor.last_queue);
+        if peak - queue > (peak / 2.0).clamp(threshold, 4.0 * threshold) {
+            let is_shown = drain.congestion.carried < 1.0 - PROBE_STEP.0;
+            self.learn_leaves(gateway, is_shown.then_some(true));
+            self.clear_at = self.now;
+            (drain.congestion.queue, drain.has_retreated) = ((queue / 2.0).max(QUEUE.0), true);
+            self.drain(drain);
+        } else if view.age.as_secs_f64() > SILENCE.as_secs_f64() / 3.0 + peak.min(DEEPEST_BUCKET) {
+            // A queue that has not overflowed yet will go on growing.
+            let growth = if view.monitor.last_loss < LOSS { 2.0 } else { 1.0 };
+            drain.congestion.queue = drain.congestion.queue.max(peak * growth);
+            self.drain(drain);
+        } else {
+            self.state = State::Drain(Drain { retreat_peak: Some(peak), ..drain });
+        }
+    }
+
+    fn cured(&mut self, drain: Drain, view: &View<'_>, gateway: &mut Gateway) {
+        let is_own = drain.cause == Cause::Rise;
+        self.learn_leaves(gateway, drain.shows_fast_leaves());
+        if is_own || drain.is_first {
+            self.beliefs.met_limit(self.now, self.link.is_crowded);
+        }
+        // A loss that it did not cause may have been the sender's stall.
+        let has_queue = self.gauge().queued(&view.samples) >= LOSS || drain.congestion.queue > 0.0;
+        self.beliefs.cured(self.now, is_own && !has_queue);
+        // A shared link that a rise overflows can leave less than the line carried two steps
+        // before. That has measured nothing, so it climbs again.
+        let is_short =
+            is_own && self.beliefs.line_bps < self.menu.rate(drain.before) / DOUBLING * FULL;
+        // Nor has one that met a line which another console had filled, and has now left.
+        let has_room = drain.is_first && FULL * drain.fastest_bps > drain.congestion.carried_bps;
+        let climb = Climb::begin(&self.menu, self.layers, DOUBLING / 4.0, self.rate());
+        match climb.filter(|_| is_short || has_room) {
+            Some((climb, layers)) => self.enter(State::Climb(climb), layers),
+            None => self.settle(drain.then),
+        }
+    }
+
+    /// The congestion does not depend on the rate, so the console goes back to what it had.
+    fn accept_loss(&mut self, loss: f64, drain: Drain) {
+        self.beliefs.accept_loss(self.now, loss);
+        self.probing.next = self.now;
+        self.hold(State::Steady, self.menu.rate(drain.before).max(self.beliefs.available_bps));
+    }
+
+    /// A rise has been undone by now, so what is left is no longer its doing.
+    fn cut_again(&mut self, still: Congestion, drain: Drain) {
+        let before = if drain.cause == Cause::Rise { self.layers } else { drain.before };
+        self.cut(still, Cause::Other, before);
+    }
+
+    fn still_congested(
+        &mut self,
+        mut still: Congestion,
+        is_overflowing: bool,
+        drain: Drain,
+        gateway: &Gateway,
+    ) {
+        let (is_own, has_queue) = (drain.cause == Cause::Rise, still.queue > 0.0);
+        let leaves_fast = gateway.leaves_fast == Some(true);
+        let has_given_way = self.rate() < (1.0 - DRAIN_SHARE.0 / 2.0) * self.beliefs.available_bps;
+        let is_mild = still.loss < HEAVY_LOSS / 2.0;
+        let crowds_out = (1.0 - HEAVY_LOSS..1.0 - LOSS).contains(&still.carried);
+        let is_no_better = still.carried < drain.congestion.carried + (1.0 - FULL) / 2.0;
+        if has_queue && self.beliefs.own_loss > 2.0 * LOSS {
+            // What seemed the line's own loss may be this queue's overflow.
+            still.carried_bps *= 1.0 - self.beliefs.disown_loss();
+            self.cut(still, Cause::Other, drain.before);
+        } else if is_own && leaves_fast && has_queue && crowds_out {
+            // A rise crowds out steady flows, and so counts some of what they take as the console's.
+            self.beliefs.measure_others(drain.congestion, still);
+            self.cut(self.beliefs.less_others(still), Cause::Other, self.layers);
+            if drain.is_first {
+                self.beliefs.set_line(self.now, self.beliefs.available_bps);
             }
-            Outcome::Worse(still) => self.cut(still, Cause::Other, drain.before),
-            // Its neighbours have cut too, so the later share may be of far fewer than all the layers.
-            Outcome::Overflowing(still) => {
-                self.overflow(drain.before, still.carried.min(drain.congestion.carried))
-            }
+        } else if !is_overflowing && (is_own || self.beliefs.cuts < CUTS) {
+            // The first measurement may have been a little high, or a small flow may have begun.
+            self.beliefs.count_cuts(self.now, CUTS);
+            self.cut(still, Cause::Other, self.layers);
+        } else if !is_overflowing && !has_given_way && self.beliefs.cuts == CUTS {
+            // It could spare no layer, so the queue has yet to be put to the test.
+            self.beliefs.count_cuts(self.now, CUTS + 1);
+            still.carried_bps *= 1.0 - DRAIN_SHARE.0;
+            self.cut(still, Cause::Other, self.layers);
+        } else if !is_overflowing {
+            self.share();
+        } else if is_own {
+            self.cut_again(still, drain);
+        } else if !has_queue && is_no_better {
+            self.accept_loss(still.loss, drain);
+        } else if has_queue && is_mild && (leaves_fast || self.beliefs.cuts >= CUTS) {
+            // Beside a flow that gives no way, TCP overflows the queue too, but only a little.
+            self.share();
+        } else {
+            self.beliefs.count_cuts(self.now, self.beliefs.cuts + 1);
+            self.cut_again(still, drain);
         }
     }
 }

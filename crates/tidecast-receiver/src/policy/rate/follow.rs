@@ -7,6 +7,7 @@
 use std::time::Duration;
 
 use super::RateController;
+use super::climb::Climb;
 use super::state::State;
 use super::view::View;
 use crate::policy::layers::LayerSet;
@@ -22,14 +23,15 @@ pub(super) struct Follow {
 
 impl RateController {
     pub(super) fn may_follow(&self) -> bool {
-        if self.link.is_crowded {
+        // Its short queue would keep a weak download weak, and be lost among a link's.
+        if self.link.is_crowded || self.beliefs.rival.may_be_back(self.now) {
             return false;
         }
         let beliefs = &self.beliefs;
         beliefs.available_bps < FULL * beliefs.line_bps
+            && !beliefs.is_recalled
             && self.menu.leave_delay == 0.0
             && self.probing.can_pay(self.now)
-            && beliefs.ceiling.is_none()
             && self.probing.unmoved_for(self.now, beliefs) < FOLLOWED
     }
 
@@ -43,12 +45,19 @@ impl RateController {
     }
 
     pub(super) fn follow(&mut self) {
-        let layers = self.layers;
-        self.enter(
-            State::Follow(Follow { first_bps: self.beliefs.available_bps, is_filling: false }),
-            layers,
-        );
-        self.probing.pause(self.now, &self.menu, &self.beliefs, layers);
+        let follow = Follow { first_bps: self.beliefs.available_bps, is_filling: false };
+        self.enter(State::Follow(follow), self.layers);
+        self.probing.pause(self.now, &self.menu, &self.beliefs);
+    }
+
+    /// The line has more again, and most likely all that it had.
+    fn leap(&mut self) {
+        let available_bps = self.beliefs.available_bps.max(self.rate());
+        let step = (self.beliefs.line_bps / available_bps - 1.0).clamp(PROBE_STEP.1, DOUBLING);
+        match Climb::begin(&self.menu, self.layers, step, available_bps) {
+            Some((climb, layers)) => self.take_step(climb, layers),
+            None => self.settle(self.layers),
+        }
     }
 
     pub(super) fn review_follow(&mut self, follow: Follow, view: &View<'_>) {
@@ -58,7 +67,7 @@ impl RateController {
             return;
         }
         if queue < gone {
-            return self.probe();
+            return self.leap();
         }
         // Until then, the queue has packets of the layers that it held before.
         let flushed = self.changed + Duration::from_secs_f64(queue) + 2 * SAMPLE.0;
@@ -87,8 +96,8 @@ impl RateController {
         let growth = rate / carried_bps - 1.0;
         let soon = queue + growth * 3.0 * SAMPLE.0.as_secs_f64();
         // Another download would not have let the queue fall for so long.
-        if soon < low && self.now - self.beliefs.cuts.1 > RETRY {
-            self.beliefs.cuts.0 = 0;
+        if soon < low && self.now - self.beliefs.cut_at > RETRY {
+            self.beliefs.forget_cuts();
         }
         let direction = match growth > 0.0 {
             true if soon > high
@@ -101,7 +110,7 @@ impl RateController {
             _ => return,
         };
         let [near_bps, far_bps] = FOLLOW_OFFSET.map(|it| carried_bps * (1.0 + direction * it));
-        self.beliefs.available_bps = carried_bps * (1.0 - MARGIN);
+        self.beliefs.allow(carried_bps * (1.0 - MARGIN));
         match self.menu.just_past(self.layers, near_bps, far_bps) {
             Some(layers) => {
                 self.enter(State::Follow(Follow { is_filling: direction > 0.0, ..follow }), layers)

@@ -111,12 +111,17 @@ impl Gauge {
         halves.iter().all(|half| self.is_lossy(half, least_loss)).then(|| self.read(&halves[1]))
     }
 
+    pub fn read_backlog(&self, backlog: &Backlog) -> Congestion {
+        let throughput_bps = backlog.throughput() * self.packet_bits / (1.0 - self.own_loss);
+        let carried = (throughput_bps / self.rate_bps.max(1.0)).clamp(0.01, 1.0);
+        let (queue, loss) = (backlog.queue(), backlog.loss() - self.own_loss);
+        Congestion { carried_bps: carried * self.rate_bps, carried, queue, loss }
+    }
+
     /// The congestion that a backlog shows, once its queue is long and has grown or overflowed.
     /// The queue that a stall of the sender or of Wi-Fi leaves behind only falls.
     pub fn overfill(&self, backlog: &Backlog) -> Option<Congestion> {
-        let carried_bps = backlog.throughput() * self.packet_bits / (1.0 - self.own_loss);
-        let (queue, loss) = (backlog.queue(), backlog.loss() - self.own_loss);
-        let reading = Congestion { carried_bps, carried: carried_bps / self.rate_bps, queue, loss };
+        let reading @ Congestion { queue, loss, .. } = self.read_backlog(backlog);
         // A queue that grows fast leaves less time to measure closely.
         let (span, packets) = match queue > 3.0 * self.threshold() {
             true => (SAMPLE.0, 0.0),

@@ -10,7 +10,8 @@
 use tidecast_wire::time::Time;
 
 use super::RateController;
-use super::beliefs::{Beliefs, Doubt};
+use super::doubt::Doubt;
+use super::estimator::Estimator;
 use super::state::State;
 use super::view::Conditions;
 use crate::policy::layers::LayerSet;
@@ -55,8 +56,7 @@ impl RateController {
             let wait = if self.is_far_below_any_line(rate_bps) { SILENCE } else { ROUND };
             self.housemate.trial.at = self.housemate.trial.at.max(now + wait);
         }
-        (self.beliefs.available_bps, self.beliefs.line_bps) = (rate_bps, rate_bps);
-        self.beliefs.line_seen = now;
+        self.beliefs.set_line(now, rate_bps);
         if (self.state, self.layers) != (State::Steady, layers) {
             self.enter(State::Steady, layers);
         }
@@ -77,7 +77,7 @@ impl RateController {
         let has_slowed = rate_bps < NEAR * self.housemate.calm_bps && now - self.changed > ROUND;
         if (0..OVERLOAD).all(was_lossy) {
             self.housemate.shunned.put_off(now, 2 * DOUBT);
-            (self.housemate.since, self.beliefs.line_bps) = (None, 0.0);
+            (self.housemate.since, self.beliefs) = (None, Estimator::new(now, rate_bps));
         } else if self.housemate.trial.is_untested() && has_met_limit() {
             // The leader has filled what they share, which is all that a trial could show.
             self.housemate.trial.put_off(now, 2 * DOUBT);
@@ -89,7 +89,8 @@ impl RateController {
 
     /// The layers to hold beside a housemate that has `theirs`, unless it does better by itself.
     fn worth_following(&self, theirs: LayerSet) -> Option<LayerSet> {
-        let is_new = self.line_bps().is_none() && self.housemate.trial.is_untested();
+        let is_unmeasured = self.line_bps().is_none() || self.beliefs.is_recalled;
+        let is_new = is_unmeasured && self.housemate.trial.is_untested();
         let is_near = || {
             !self.state.is_rising() && self.menu.rate(theirs) >= NEAR * self.beliefs.available_bps
         };
@@ -115,9 +116,10 @@ impl RateController {
         self.housemate.trial.put_off(self.now, 2 * DOUBT);
         (self.housemate.since, self.housemate.calm_bps) = (None, 0.0);
         if self.is_far_below_any_line(self.rate()) {
-            self.beliefs = Beliefs { available_bps: self.slowest_line_bps, ..Beliefs::default() };
+            self.beliefs = Estimator::new(self.now, self.slowest_line_bps);
             self.restart(self.least_layers());
         } else {
+            self.beliefs.met_limit(self.now, false);
             self.probe();
         }
     }
@@ -137,7 +139,7 @@ mod tests {
     /// The Mbit/s held after each second, on a path that carries so many, beside a leader that holds 48
     /// until it is capped at 16.
     fn follow(path_mbit: f64, capped_at: u32, seconds: u32) -> Vec<f64> {
-        let menu = Menu::new(&[1e6, 2e6, 4e6, 8e6, 16e6, 32e6, 64e6, 128e6, 256e6], 9, 8);
+        let menu = Menu::new(&[1e6, 2e6, 4e6, 8e6, 16e6, 32e6, 64e6, 128e6, 256e6], 8);
         let (mut now, mut monitor) = (Time(100 * STEADY_SPAN), Monitor::default());
         let mut rate = RateController::new(now, 25e6, PACKET_BITS);
         let mut gateway = Gateway::default();
@@ -161,6 +163,7 @@ mod tests {
                 silence: Duration::ZERO,
                 unicast_bytes: 0,
                 spare_unicast: false,
+                are_groups_stuck: false,
             });
             rate.rate() / 1e6
         };

@@ -1,28 +1,28 @@
 //! Decides which layers a console holds.
 //!
-//! The model is one bottleneck. While that is congested it carries exactly what is available, so
-//! congestion is a measurement, and the console takes just under what was carried. If that does not
-//! end the congestion, something else is filling the bottleneck. A lost packet costs only its own
-//! time, so loss matters only as a sign of congestion.
+//! The model is one bottleneck, the console's own line. While that is congested it carries exactly
+//! what is available, so congestion is a measurement, and the console takes just under what was
+//! carried. If that does not end the congestion, something else is filling the line. A lost packet
+//! costs only its own time, so loss matters only as a sign of congestion.
 //!
-//! Each state's file says what it reads from the samples, and where it goes next. Every state but
-//! `Steady` ends by a timer or is tested again, and `Steady` keeps probing.
+//! Shared links are left to the edges. The samples come without the links' part, and what the
+//! console has concluded before word of that came is taken back.
+//!
+//! Each state's file says what it reads from the samples, and where it goes next. These always hold:
+//!
+//! - It holds only layers that its menu allows.
+//! - At rest it takes no more than its beliefs allow, unless no layer is small enough.
+//! - Every state but `Steady` ends by a timer or is tested again, and `Steady` keeps probing.
 
-mod beliefs;
-mod capped;
-mod ceiling;
 mod climb;
+mod doubt;
 mod drain;
+mod estimator;
+mod fallback;
 mod follow;
 mod gauge;
-mod hidden_line;
 mod housemate;
-mod link;
-mod lull;
-mod overflow;
-mod pause;
 mod probing;
-mod retreat;
 mod search;
 mod share;
 mod state;
@@ -31,48 +31,50 @@ mod steady;
 mod tests;
 mod view;
 
+use std::time::Duration;
+
 use tidecast_wire::time::Time;
 
-use self::beliefs::Beliefs;
-use self::capped::{Capped, Stage};
 use self::climb::{Climb, Rise};
-use self::drain::{Cause, Drain, Outcome};
+use self::drain::{Cause, Drain};
+use self::estimator::{Beliefs, Estimator, Limit};
+use self::fallback::{CapTests, Fallback};
 use self::gauge::Gauge;
-use self::hidden_line::Line;
 use self::housemate::Housemate;
-use self::link::LinkMemory;
-pub(crate) use self::link::LinkWord;
 use self::probing::Probing;
 use self::search::Search;
+use self::share::Share;
 use self::state::State;
-pub(crate) use self::view::Conditions;
 use self::view::View;
+pub(crate) use self::view::{Conditions, LinkWord};
 use super::layers::{LayerSet, Menu};
-use crate::path::Gateway;
+use crate::path::{Gateway, LineMemory};
 use crate::tuning::*;
 
 pub(crate) struct RateController {
     state: State,
     layers: LayerSet,
-    /// When the state or the layers last changed, and the time before.
+    /// When the state or the layers last changed.
     changed: Time,
-    changed_before: Time,
+    /// When it last changed them for a reason other than its menu.
+    decided: Time,
     rise: Rise,
     /// The layers that it has lately left, and when they will be off the line.
     leaving: LayerSet,
     clear_at: Time,
     /// When it last left more than a little, however fast it takes leaves to be.
     last_leave: Option<Time>,
-    beliefs: Beliefs,
+    beliefs: Estimator,
     probing: Probing,
-    /// What its line carried before a link jammed, until it has measured that again.
-    former_line_bps: f64,
-    link: LinkMemory,
+    cap_tests: CapTests,
     housemate: Housemate,
     /// What it was told at this turn.
     now: Time,
     menu: Menu,
+    link: LinkWord,
     unicast_bytes: u64,
+    /// That count when the state or the layers last changed.
+    unicast_before: u64,
     missing_bytes: u64,
     slowest_line_bps: f64,
     packet_bits: f64,
@@ -84,44 +86,60 @@ impl RateController {
             state: State::Climb(Climb::start()),
             layers: LayerSet::NONE,
             changed: now,
-            changed_before: now,
+            decided: now,
             rise: Rise::default(),
             leaving: LayerSet::NONE,
             clear_at: now,
             last_leave: None,
-            beliefs: Beliefs {
-                available_bps: slowest_line_bps,
-                cuts: (0, now),
-                ..Beliefs::default()
-            },
+            beliefs: Estimator::new(now, slowest_line_bps),
             probing: Probing::default(),
-            former_line_bps: 0.0,
-            link: LinkMemory::default(),
+            cap_tests: CapTests::default(),
             housemate: Housemate::default(),
             now,
             menu: Menu::default(),
+            link: LinkWord::default(),
             unicast_bytes: 0,
+            unicast_before: 0,
             missing_bytes: 0,
             slowest_line_bps,
             packet_bits,
         }
     }
 
-    /// Forgets what it has come to believe on a jammed link. It need not search again for a line that it knew before.
-    pub fn forget(&mut self, now: Time) {
-        let former_line_bps = self.former_line_bps.max(self.beliefs.line_bps);
-        let known_bps = self.link.line.found_bps;
-        *self = Self { former_line_bps, ..Self::new(now, self.slowest_line_bps, self.packet_bits) };
-        if known_bps >= FULL * self.slowest_line_bps {
-            (self.link.line.found_bps, self.link.line.known) = (known_bps, Line::Found);
-            self.start_from(now, known_bps);
+    /// Skips the first climb, as an earlier download has measured the line.
+    pub fn recall(&mut self, now: Time, memory: &LineMemory) {
+        if memory.lacks_multicast {
+            (self.state, self.menu) = (State::Fallback(Fallback::Silent), Menu::default());
+        // No line on sale is slower than this, so less was measured in trouble.
+        } else if memory.rate_bps as f64 >= FULL * self.slowest_line_bps {
+            self.beliefs.recall(now, memory);
+            (self.state, self.menu) = (State::Share(Share::Opening), Menu::default());
         }
+    }
+
+    /// What a later download should start from, if this one has anything to tell it.
+    pub fn memory(&self) -> Option<LineMemory> {
+        let is_capped = matches!(self.state, State::Fallback(Fallback::Capped(_)));
+        let is_measured = self.line_bps().is_some() && !is_capped && !self.follows_housemate();
+        is_measured.then(|| self.beliefs.memory())
     }
 
     /// Skips the first climb, as another title has just measured the line.
     pub fn start_from(&mut self, now: Time, line_bps: f64) {
         self.beliefs.carried(now, line_bps);
+        self.beliefs.met_limit(now, false);
         (self.state, self.menu) = (State::Steady, Menu::default());
+    }
+
+    /// Forgets what it has come to believe on a jammed link, but not a line that it knew before.
+    pub fn forget(&mut self, now: Time) {
+        let (fresh, knows_line) =
+            (Self::new(now, self.slowest_line_bps, self.packet_bits), self.knows_line());
+        let mut beliefs = std::mem::replace(self, fresh).beliefs;
+        if knows_line {
+            beliefs.forget_trouble(now, beliefs.line_bps);
+            (self.state, self.beliefs) = (State::Steady, beliefs);
+        }
     }
 
     pub fn layers(&self) -> LayerSet {
@@ -134,9 +152,16 @@ impl RateController {
 
     /// The most that its line has lately brought, once it has looked.
     pub fn line_bps(&self) -> Option<f64> {
-        let with_unicast =
-            if let State::Capped(capped) = self.state { capped.total_bps } else { 0.0 };
+        let with_unicast = match self.state {
+            State::Fallback(Fallback::Capped(capped)) => capped.total_bps,
+            _ => 0.0,
+        };
         Some(self.beliefs.line_bps.max(with_unicast)).filter(|bps| *bps > 0.0)
+    }
+
+    /// Whether it knows of a rate that its line can't carry.
+    pub fn has_found_line(&self) -> bool {
+        self.beliefs.limit != Limit::Unmet
     }
 
     /// The share of its layers that its line at its best has room for, beside those that it has left.
@@ -152,21 +177,21 @@ impl RateController {
     /// What a rise has just found that the line carries for all its flows, or 0.
     pub fn measured_bps(&self) -> f64 {
         match self.state {
-            State::Retreat(_) | State::Drain(Drain { cause: Cause::Rise, .. }) => {
+            State::Drain(Drain { cause: Cause::Rise, .. }) => {
                 self.beliefs.available_bps.min(self.beliefs.line_bps)
             }
-            State::Pause(pause) => pause.search.train_bps.unwrap_or_default(),
-            State::Share => self.beliefs.alone_bps,
+            State::Search(Search { pause: Some(_), train_bps: Some(bps), .. }) => bps,
+            State::Share(Share::Half) => self.beliefs.alone_bps,
             _ => 0.0,
         }
     }
 
     /// What it believes that layers could bring, with any share that it leaves to another download.
     pub fn capacity_bps(&self) -> f64 {
-        let Beliefs { available_bps, line_bps, own_loss, .. } = self.beliefs;
+        let Beliefs { available_bps, line_bps, own_loss, .. } = *self.beliefs;
         let bps = match self.state {
-            State::Silent => 0.0,
-            State::Search(_) | State::Pause(_) | State::Share | State::Lull => line_bps,
+            State::Fallback(Fallback::Silent) => 0.0,
+            State::Search(_) | State::Share(_) => line_bps,
             _ => available_bps.min(line_bps),
         };
         bps * (1.0 - own_loss)
@@ -176,27 +201,49 @@ impl RateController {
         self.state == State::Steady
     }
 
+    /// Whether it leaves part of its line to another download.
+    pub fn is_sharing(&self) -> bool {
+        self.beliefs.rival.is_sharing
+    }
+
+    /// Whether it means to hold its layers for long.
+    pub fn is_at_rest(&self) -> bool {
+        self.state.is_at_rest()
+    }
+
     pub fn is_rising(&self) -> bool {
         self.state.is_rising()
     }
 
     pub fn is_silent(&self) -> bool {
-        self.state == State::Silent
+        self.state == State::Fallback(Fallback::Silent)
     }
 
-    /// Whether the line is to be over full anyway, so that a join need not wait for a slow leave.
+    /// Whether a join need not wait for a slow leave, as the line has room for both or is to be over full anyway.
     pub fn may_overfill(&self) -> bool {
-        !self.state.is_at_rest() || self.has_line_to_spare() || self.follows_housemate()
+        let is_leaving = self.on_line(self.now) != self.layers;
+        let has_room = self.menu.rate(self.on_line(self.now)) < self.beliefs.available_bps;
+        self.state.is_overfilling() || is_leaving && has_room || self.follows_housemate()
     }
 
     /// Whether unicast is to come beside the layers.
     pub fn takes_unicast(&self) -> bool {
-        matches!(self.state, State::Capped(_) | State::Silent)
+        let has_whole_line =
+            self.rate() > FULL * FULL * self.beliefs.line_bps && self.has_found_line();
+        matches!(self.state, State::Fallback(_)) && !(self.is_stuck() && has_whole_line)
+    }
+
+    /// Whether its layers would go on coming if it left them.
+    pub fn is_stuck(&self) -> bool {
+        self.state == State::Fallback(Fallback::Stuck)
     }
 
     /// How much that is to be, while it is only a test of the line.
     pub fn test_bps(&self) -> Option<f64> {
-        if let State::Capped(capped) = self.state { capped.test_bps() } else { None }
+        match self.state {
+            State::Fallback(Fallback::Capped(capped)) => capped.test_bps(),
+            _ => None,
+        }
     }
 
     /// Whether it is to be as much as the line carries.
@@ -208,118 +255,104 @@ impl RateController {
     pub fn reach_bps(&self) -> f64 {
         match self.state {
             State::Climb(Climb { step: DOUBLING.., .. }) | State::Search(_) => f64::MAX,
-            State::Silent => self.slowest_line_bps,
-            _ if self.has_line_to_spare() && !self.has_found_line() => f64::MAX,
+            State::Fallback(Fallback::Silent) => self.slowest_line_bps,
+            _ if self.link.is_short && !self.has_found_line() => f64::MAX,
             _ => (1.0 + 2.0 * PROBE_STEP.1) * self.beliefs.line_bps.max(self.rate()),
         }
     }
 
     /// The layers to hold now.
     pub fn decide(&mut self, mut conditions: Conditions<'_>) -> LayerSet {
-        let Conditions { now, menu, silence, unicast_bytes, .. } = conditions;
-        (self.now, self.unicast_bytes) = (now, unicast_bytes);
-        self.missing_bytes = conditions.missing_bytes;
+        let Conditions { now, menu, link, unicast_bytes, missing_bytes, .. } = conditions;
+        if link.is_crowded && !self.link.is_crowded {
+            self.beliefs.doubt_findings();
+        }
+        (self.now, self.link, self.probing.is_crowded) = (now, link, link.is_crowded);
+        (self.unicast_bytes, self.missing_bytes) = (unicast_bytes, missing_bytes);
         if self.menu != menu {
             self.refit(menu);
         }
-        // Unicast takes over once a silence has outlasted a failover, and sooner if no packet has ever come.
-        let outage = (SILENCE + STEADY_SPAN) / if self.line_bps().is_some() { 1 } else { 2 };
-        // A full link is a reason for a silence, and unicast would only fill it further.
-        let outage = if conditions.link.is_full { RETRY } else { outage };
-        let is_silent = silence > outage + self.gauge().packet_time() * 8;
-        if is_silent
-            && !matches!(
-                self.state,
-                State::Silent | State::Capped(Capped { stage: Stage::Fill | Stage::Retry, .. })
-            )
-        {
-            self.enter(State::Silent, self.least_layers());
-        }
-        if !self.follow_housemate(&conditions) && !self.follow_link(&mut conditions) {
+        link.troubled_since.into_iter().for_each(|began| self.take_back(began));
+        self.watch_for_silence(&conditions);
+        if self.is_stuck() || !self.follow_housemate(&conditions) {
             self.review(&mut conditions);
         }
+        debug_assert!(self.menu.allows(self.layers) || self.layers.is_empty(), "{:?}", self.state);
         self.layers
     }
 
     fn review(&mut self, conditions: &mut Conditions<'_>) {
         let now = self.now;
         self.beliefs.limit_own_loss(&conditions.monitor.since(Time::default()), self.gauge());
-        let since = match self.state {
-            State::Drain(_) | State::Overflow(_) | State::Pause(_) => self.changed,
-            _ => conditions.settled.unwrap_or_default().max(self.changed),
+        let since = match self.state.is_yielding() {
+            true => self.changed,
+            false => conditions.settled.unwrap_or_default().max(self.changed),
         };
         if self.state.is_rising() {
             conditions.monitor.forget_backlog_before(conditions.settled.map_or(now, |_| since));
         }
-        let samples = conditions.monitor.since(Time::default());
+        let (samples, gateway) =
+            (conditions.monitor.since(Time::default()), &mut *conditions.gateway);
         let view = View {
             menu: self.menu,
-            beliefs: self.beliefs,
+            beliefs: *self.beliefs,
             gauge: self.gauge(),
+            is_crowded: self.link.is_crowded,
             age: now - self.changed,
             // A join that keeps failing must not keep it from seeing congestion.
-            is_settled: conditions.settled.is_some() || now - self.changed > 2 * SLOW_LEAVE,
-            may_retreat: conditions.gateway.leaves_fast.is_none() && !conditions.gateway.is_small(),
+            is_settled: conditions.settled.is_some()
+                || now - self.changed > 2 * SLOW_LEAVE + gateway.lag(),
+            may_retreat: gateway.leaves_fast.is_none() && !gateway.is_small(),
             heard: conditions.monitor.last_arrival() - since,
             samples,
             window: samples.since(since),
             clear: samples.since(since.max(self.clear_at)),
+            rested: samples.since(self.decided),
             monitor: conditions.monitor,
         };
+        let mut path_delay = None;
         match self.state {
-            State::Steady | State::Share | State::Capped(_) if !view.is_settled => {}
-            State::Drain(Drain { cause: Cause::Other, .. }) | State::Overflow(_)
-                if let Some(line_bps) = view.shared_line_bps() =>
-            {
-                self.beliefs.alone_bps = line_bps;
-                self.share();
-            }
-            State::Climb(climb) => self.review_climb(climb, &view, conditions.gateway),
-            State::Search(search) => self.review_search(search, &view),
-            State::Pause(pause) => self.review_pause(pause, &view, conditions.gateway),
+            State::Steady | State::Fallback(Fallback::Capped(_)) if !view.is_settled => {}
+            State::Fallback(Fallback::Stuck) => {}
+            State::Climb(climb) => self.review_climb(climb, &view, gateway),
+            State::Search(search) => self.review_search(search, &view, gateway),
+            State::Drain(drain) => path_delay = self.review_drain(drain, &view, gateway),
             State::Steady => self.review_steady(&view, conditions.spare_unicast),
-            State::Drain(mut drain) => match drain.review(&view) {
-                Some(outcome) if matches!(outcome, Outcome::Cured) || !self.link.is_suspected => {
-                    self.drained(drain, outcome, conditions)
-                }
-                None if drain.works_promptly() && self.may_follow() => self.follow(),
-                _ => self.state = State::Drain(drain),
-            },
-            State::Retreat(retreat) => self.review_retreat(retreat, &view, conditions.gateway),
             State::Follow(follow) => self.review_follow(follow, &view),
-            State::Share => {
-                let path_delay = self.review_share(&view, conditions.gateway);
-                // A witness that took a crowded link's queue for its path would call that link calm.
-                if !self.link.is_crowded {
-                    conditions.monitor.raise_base(path_delay.unwrap_or_default());
-                }
+            State::Share(share) => path_delay = self.review_share(share, &view, gateway),
+            State::Fallback(Fallback::Capped(capped)) => self.review_cap(capped, &view),
+            State::Fallback(Fallback::Silent) => {
+                self.review_silence(&view, conditions.silence, gateway.lag())
             }
-            State::Lull => self.review_lull(&view),
-            State::Overflow(overflow) => self.review_overflow(overflow, &view),
-            State::Capped(capped) => self.review_cap(capped, &view),
-            State::Silent if conditions.silence >= SILENCE => {
-                if view.age >= UNHEARD && self.layers != self.lowest_layer() {
-                    self.enter(State::Silent, self.lowest_layer());
-                }
-            }
-            State::Silent => {
-                match view.window.last(SAMPLE.0).map(|latest| view.gauge.read(&latest)) {
-                    Some(it) if it.loss < 2.0 * HEAVY_LOSS => self.restart(self.least_layers()),
-                    // A trickle is no reason to stop unicast.
-                    Some(it) if it.queue == 0.0 => {
-                        (self.beliefs.available_bps, self.beliefs.is_policed) =
-                            (it.carried_bps, true);
-                        self.test_for_cap(it, self.fit(), true);
-                    }
-                    _ => {}
-                }
-            }
+        }
+        path_delay.into_iter().for_each(|seconds| conditions.monitor.raise_base(seconds));
+    }
+
+    /// Goes back to where it was when a link's trouble `began`, if that has misled it since.
+    fn take_back(&mut self, began: Time) {
+        if matches!(self.state, State::Fallback(_)) || self.follows_housemate() {
+            return;
+        }
+        let was_misled = self.beliefs.take_back(began);
+        if !was_misled && !matches!(self.state, State::Search(_) | State::Drain(_)) {
+            return;
+        }
+        match self.beliefs.rival.is_sharing {
+            true => self.share(),
+            false if self.line_bps().is_none() => self.restart(self.fit()),
+            false => self.hold(State::Steady, self.beliefs.available_bps),
+        }
+        if self.beliefs.limit != Limit::Confirmed {
+            self.probing.next = self.now;
         }
     }
 
     /// Climbs from these layers, as at the start.
     fn restart(&mut self, layers: LayerSet) {
-        (self.beliefs.own_loss, self.beliefs.ceiling) = (0.0, None);
+        self.beliefs.disown_loss();
+        self.beliefs.allow(
+            self.beliefs.available_bps.min(self.slowest_line_bps.max(self.menu.rate(layers))),
+        );
         self.enter(State::Climb(Climb::start()), layers);
     }
 
@@ -332,15 +365,8 @@ impl RateController {
         }
     }
 
-    /// The congestion does not depend on the rate, so the console goes back to `rate_bps`.
-    fn accept_loss(&mut self, loss: f64, rate_bps: f64) {
-        self.beliefs.accept_loss(self.now, loss);
-        (self.probing.next, self.beliefs.ceiling) = (self.now, None);
-        self.hold(State::Steady, rate_bps);
-    }
-
     fn hold(&mut self, state: State, available_bps: f64) {
-        self.beliefs.available_bps = available_bps;
+        self.beliefs.allow(available_bps);
         self.enter(state, self.fit());
     }
 
@@ -352,71 +378,81 @@ impl RateController {
 
     /// Comes to rest on `layers`, or on more if a change of menu has left them short of what is available.
     fn settle(&mut self, layers: LayerSet) {
+        let now = self.now;
         let rate_bps = self.beliefs.available_bps.max(self.menu.rate(layers));
-        let layers = self.menu.fit(
-            rate_bps,
-            layers,
-            self.probing.change_cost(self.now, &self.beliefs).max(CHANGE_COST.1),
-        );
-        self.enter(State::Steady, layers);
-        self.probing.pause(self.now, &self.menu, &self.beliefs, layers);
-        // Its neighbours climb at the same time after a jam, and may have filled the link for a moment.
-        if self.line_bps().is_some_and(|it| it < FULL * std::mem::take(&mut self.former_line_bps)) {
-            self.probing.next = self.probing.next.min(self.now + ROUND);
-        }
-        // No line on sale is this slow, so it was measured in trouble, and this is not its best.
-        if self.beliefs.line_bps < FULL * self.slowest_line_bps {
-            self.probing.next = self.probing.next.min(self.now + PROBE_PAUSE.0);
+        let cost = self.probing.change_cost(now, &self.beliefs).max(CHANGE_COST.1);
+        self.enter(State::Steady, self.menu.fit(rate_bps, layers, cost));
+        self.probing.pause(now, &self.menu, &self.beliefs);
+        if !self.knows_line() {
+            self.probing.next = self.probing.next.min(now + PROBE_PAUSE.0);
         }
     }
 
     /// Follows a change in what it may choose from.
     fn refit(&mut self, menu: Menu) {
         let has_grown = menu.most_bps() > std::mem::replace(&mut self.menu, menu).most_bps();
-        if has_grown {
+        // More to choose from is no reason to think that a line which it knows has more.
+        if has_grown && (self.beliefs.limit == Limit::Unmet || self.beliefs.has_slowed()) {
             self.probing.next = self.now;
         }
         let fit = |set| if menu.allows(set) { set } else { menu.settle(menu.rate(set), set) };
         self.state.refit(fit);
+        let start = || menu.start(self.slowest_line_bps);
         let layers = match self.state {
-            State::Silent if self.layers == self.lowest_layer() => self.layers,
-            State::Silent => self.least_layers(),
-            State::Lull => self.lull_layers(),
+            State::Fallback(Fallback::Silent) if self.layers == self.lowest_layer() => self.layers,
+            State::Fallback(Fallback::Silent) => self.least_layers(),
+            State::Share(Share::Opening) if self.is_brief() => return self.rise_to_line(),
+            State::Share(share) => self.share_layers(share),
+            State::Steady => self.fit(),
             State::Follow(_) if !menu.allows(self.layers) => return self.settle(fit(self.layers)),
-            state if state.is_at_rest() => self.fit(),
             _ if self.layers.is_empty() => self.least_layers(),
             // A limit held it below what any line carries, where each step takes seconds to judge.
             State::Climb(Climb { origin_bps: 0.0, .. })
-                if has_grown
-                    && 2.0 * self.rate() < menu.rate(menu.start(self.slowest_line_bps)) =>
+                if has_grown && 2.0 * self.rate() < menu.rate(start()) =>
             {
-                return self.restart(menu.start(self.slowest_line_bps));
+                return self.restart(start());
             }
             // A probe that the application has cut short says nothing of the line.
             State::Climb(climb) if climb.origin_bps > 0.0 && self.rate() > menu.limit_bps => {
                 return self.settle(climb.origin);
             }
             // Nor does the queue that a first rise leaves behind, when its layers are taken away.
-            State::Climb(_) | State::Search(Search { start: Some(_), .. })
+            State::Climb(_) | State::Search(Search { start: Some(_), pause: None, .. })
                 if menu.most_bps() < FULL * self.beliefs.available_bps.min(self.rate()) =>
             {
                 return self.settle(fit(self.layers));
             }
+            // What the line is believed to carry needs no steps.
+            State::Climb(_)
+                if self.line_bps().is_some() && self.menu.rate(self.fit()) > self.rate() =>
+            {
+                self.fit()
+            }
             State::Climb(climb) if has_grown && menu.allows(self.layers) => {
                 climb.widen(&menu, self.layers).unwrap_or(self.layers)
             }
-            State::Drain(_) | State::Retreat(_) => return self.layers = fit(self.layers),
+            State::Drain(_) => return self.layers = fit(self.layers),
             _ => fit(self.layers),
         };
         if layers != self.layers {
+            let decided = self.decided;
             self.enter(self.state, layers);
+            self.decided = decided;
         }
+    }
+
+    /// Whether the download would be over before another on the line could have gained from its share.
+    fn is_brief(&self) -> bool {
+        8.0 * self.missing_bytes as f64 <= SLOW_LEAVE.as_secs_f64() * self.beliefs.alone_bps
     }
 
     fn enter(&mut self, state: State, layers: LayerSet) {
         let now = self.now;
         if self.menu.waste(self.layers, layers) > 0.0 {
-            (self.leaving, self.clear_at) = (self.on_line(now).without(layers), now + SLOW_LEAVE);
+            (self.leaving, self.clear_at) = (
+                self.on_line(now).without(layers),
+                now + Duration::from_secs_f64(self.menu.leave_delay),
+            );
         }
         if self.menu.rate(self.layers.without(layers)) > PROBE_STEP.1 * self.rate() {
             self.last_leave = Some(now);
@@ -426,13 +462,21 @@ impl RateController {
             self.rise = Rise::default();
         }
         self.rise.add_step(now, self.menu.rate(layers));
-        self.changed_before = std::mem::replace(&mut self.changed, now);
-        (self.state, self.layers) = (state, layers);
-        let Beliefs { available_bps, line_bps, own_loss, .. } = self.beliefs;
+        // The last of a download by unicast may stay in the line's queue for a moment.
+        let ends_unicast = self.leaves_line_to_unicast() && !matches!(state, State::Fallback(_));
+        self.changed = if ends_unicast { now + SILENCE / 2 } else { now };
+        self.decided = self.changed;
+        (self.state, self.layers, self.unicast_before) = (state, layers, self.unicast_bytes);
+        if !matches!(state, State::Search(_)) {
+            let is_sharing = matches!(state, State::Share(Share::Half | Share::Lull));
+            self.beliefs.rival_mut().set_sharing(now, is_sharing);
+        }
+        self.beliefs.record(now);
+        let Beliefs { available_bps, line_bps, own_loss, limit, .. } = *self.beliefs;
         let [rate, available, line] = [self.rate(), available_bps, line_bps].map(|bps| bps / 1e6);
         let now = now.0.as_secs_f64();
         tracing::debug!(
-            "{now:.2} s: {rate:.2} of {available:.2} of {line:.2} Mbit/s, loss {own_loss:.3}, {state:.3?}"
+            "{now:.2} s: {rate:.2} of {available:.2} of {line:.2} Mbit/s, {limit:?}, loss {own_loss:.3}, {state:.3?}"
         );
     }
 
@@ -441,9 +485,9 @@ impl RateController {
         self.menu.start(self.slowest_line_bps.min(self.beliefs.available_bps))
     }
 
-    /// Just enough to notice when multicast comes back.
-    fn lowest_layer(&self) -> LayerSet {
-        self.menu.raise(LayerSet::NONE, 0.0, 0.0).unwrap_or_default()
+    /// A rate that is less than any line on sale has was measured in trouble, and is not the line's best.
+    fn knows_line(&self) -> bool {
+        self.beliefs.line_bps >= FULL * self.slowest_line_bps
     }
 
     fn has_no_less(&self) -> bool {

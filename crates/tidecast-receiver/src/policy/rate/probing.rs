@@ -4,14 +4,17 @@ use std::time::Duration;
 
 use tidecast_wire::time::Time;
 
-use super::beliefs::Beliefs;
 use super::climb::Climb;
+use super::estimator::{Beliefs, Limit};
 use crate::policy::layers::{LayerSet, Menu};
 use crate::tuning::*;
 
 #[derive(Default)]
 pub(super) struct Probing {
     pub next: Time,
+    /// Whether one of the console's links has lately been full.
+    pub is_crowded: bool,
+    pub has_probed: bool,
     /// When the available rate last moved far, and to what.
     moved: (Time, f64),
     /// How long the rate before that lasted.
@@ -52,40 +55,53 @@ impl Probing {
         }
     }
 
-    /// The first step of a probe from `held`, unless there is no more to take. It goes above a
-    /// ceiling only when nothing is left below.
-    pub fn first_step(menu: &Menu, beliefs: &Beliefs, held: LayerSet) -> Option<(Climb, LayerSet)> {
+    /// The share that the first step of a probe aims to add.
+    pub fn first_share(&self, menu: &Menu, beliefs: &Beliefs) -> f64 {
         // A step that fails fills the queue for as long as its leave takes.
-        let step = match (beliefs.has_slowed(), menu.leave_delay == 0.0) {
+        match (beliefs.has_slowed(), menu.leave_delay == 0.0) {
+            // A link's queue would stop a small step just as the line does.
+            _ if beliefs.limit == Limit::Met && self.is_crowded => PROBE_LEAP,
             (true, true) if beliefs.available_bps < FULL * FULL * beliefs.line_bps => PROBE_LEAP,
             (true, true) => PROBE_STEP.1,
+            (false, _) if beliefs.limit == Limit::Unmet => DOUBLING,
             (true, false) | (false, true) => PROBE_STEP.0,
             (false, false) => LEAST_STEP,
-        };
+        }
+    }
+
+    /// The first step of a probe from `held`, unless there is no more to take.
+    pub fn first_step(
+        &self,
+        menu: &Menu,
+        beliefs: &Beliefs,
+        held: LayerSet,
+    ) -> Option<(Climb, LayerSet)> {
         let origin_bps = beliefs.available_bps.max(menu.rate(held));
-        let begin = |menu: Menu| Climb::begin(&menu, held, step, origin_bps);
-        beliefs.ceiling.and_then(|it| begin(menu.first(it.layers))).or_else(|| begin(*menu))
+        Climb::begin(menu, held, self.first_share(menu, beliefs), origin_bps)
     }
 
     /// Sets the time of the next probe. It waits for as long as nothing has changed, but a line that has
-    /// slowed will probably recover, and so will a link.
-    pub fn pause(&mut self, now: Time, menu: &Menu, beliefs: &Beliefs, held: LayerSet) {
+    /// slowed will probably recover.
+    pub fn pause(&mut self, now: Time, menu: &Menu, beliefs: &Beliefs) {
         if self.unmoved_for(now, beliefs).is_zero() {
             self.lasted = now - self.moved.0;
             self.moved = (now, beliefs.available_bps);
         }
-        let more = Self::first_step(menu, beliefs, held).map_or(held, |(_, more)| more);
-        let is_above_ceiling = more.height() > held.height() && beliefs.ceiling.is_some();
         let (later, latest) = PROBE_PAUSE;
         let soon = later / 2;
         let (least, most) = match beliefs.has_slowed() {
-            _ if is_above_ceiling => (soon, later),
             // A probe that fails is wasted for as long as its leave takes.
             true if menu.leave_delay > 0.0 => (soon, later),
             true => (STEADY_SPAN, soon),
+            false if beliefs.limit < Limit::Confirmed && self.is_crowded => (ROUND, soon),
+            // The first measurement of a line is the roughest.
+            false if menu.leave_delay > 0.0 && !self.has_probed => (later, later),
             false if menu.leave_delay > 0.0 || beliefs.is_policed => (2 * DOUBT, latest),
             false => (later, latest),
         };
-        self.next = self.paid.min(now + later).max(now + (now - self.moved.0).clamp(least, most));
+        // Joins and leaves are a small price for a line that is mostly idle.
+        let is_deep = beliefs.available_bps < LEAST_SHARE * beliefs.line_bps;
+        let paid = self.paid.min(now + if is_deep { ROUND } else { later });
+        self.next = paid.max(now + (now - self.moved.0).clamp(least, most));
     }
 }

@@ -3,15 +3,18 @@
 //! That download makes a queue at any rate, so congestion says nothing of the line. The console
 //! overfills the line, whose rate then shows in the speed of trains of packets. Where packets come in
 //! batches, it doubles its rate until that brings no more, which holds the other back for a second or two.
+//!
+//! It then leaves the line nearly idle for a moment. A queue that the other download has kept full
+//! since the first packet passes for the path's own delay, and empties only in that *pause*.
 
 use std::time::Duration;
 
 use super::RateController;
 use super::drain::Cause;
-use super::gauge::Congestion;
+use super::gauge::{Congestion, chance};
 use super::state::State;
 use super::view::View;
-use crate::path::Window;
+use crate::path::{Gateway, Window};
 use crate::policy::layers::LayerSet;
 use crate::tuning::*;
 
@@ -25,6 +28,15 @@ pub(super) struct Search {
     pub train_bps: Option<f64>,
     /// How the download began, unless this is a later search.
     pub start: Option<Start>,
+    pub pause: Option<Pause>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) struct Pause {
+    /// The lateness of packets while the search kept the queue full.
+    full: f64,
+    /// The delay that was a queue at the search's rate.
+    threshold: f64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -41,6 +53,10 @@ pub(super) struct Start {
 }
 
 impl Search {
+    fn new(last: Congestion, most_bps: f64, start: Option<Start>) -> Self {
+        Self { last, most_bps, train_bps: None, start, pause: None }
+    }
+
     /// The line's whole rate. A policer is never `busy`, and passes trains at the speed of the link before it.
     fn line_bps(&self, is_busy: bool) -> f64 {
         let unlost = 1.0 - self.start.map_or(0.0, |start| start.loss);
@@ -75,9 +91,7 @@ impl RateController {
             seems_alone,
             was_lossless: before.whole_loss() < LOSS / 4.0,
         };
-        let search =
-            Search { last: first, most_bps: carried_bps, train_bps: None, start: Some(start) };
-        (!is_plain).then_some(search)
+        (!is_plain).then_some(Search::new(first, carried_bps, Some(start)))
     }
 
     /// Heavy loss on a path that had none is push enough, so only the pause is left to make.
@@ -94,12 +108,12 @@ impl RateController {
 
     /// Begins a later search. That may end early by chance, so it lowers the last result only a little.
     pub(super) fn search_again(&mut self, last: Congestion, view: &View<'_>) {
-        let most_bps = FULL * self.beliefs.alone_bps;
-        self.push(Search { last, most_bps, train_bps: None, start: None }, view);
+        let most_bps = self.beliefs.alone_bps * if view.is_crowded { 1.0 } else { FULL };
+        self.push(Search::new(last, most_bps, None), view);
     }
 
     /// Takes a search's next step, or ends it if there is no more to take.
-    pub(super) fn push(&mut self, search: Search, view: &View<'_>) {
+    fn push(&mut self, search: Search, view: &View<'_>) {
         // So much loss is push enough, and more would silence a TCP download for many seconds.
         let more = match search.last.carried < 2.0 * HEAVY_LOSS {
             true => Some(self.layers),
@@ -111,7 +125,14 @@ impl RateController {
         }
     }
 
-    pub(super) fn review_search(&mut self, search: Search, view: &View<'_>) {
+    pub(super) fn review_search(&mut self, search: Search, view: &View<'_>, gateway: &mut Gateway) {
+        match search.pause {
+            Some(pause) => self.review_pause(search, pause, view, gateway),
+            None => self.review_push(search, view),
+        }
+    }
+
+    fn review_push(&mut self, search: Search, view: &View<'_>) {
         let (last, span) = (search.last, STEADY_SPAN / 3);
         // If a far higher rate brings no more, there was no other download to give way.
         let is_plain = |it: &Congestion| {
@@ -199,17 +220,74 @@ impl RateController {
         }
     }
 
+    fn pause(&mut self, search: Search, view: &View<'_>) {
+        let full = view.window.last(view.gauge.span(3)).unwrap_or(view.window).usual_lateness();
+        let pause = Some(Pause { full, threshold: view.gauge.threshold() });
+        let layers = self.menu.fit(LEAST_SHARE * search.last.carried_bps, self.layers, LEAST_SHARE);
+        self.enter(State::Search(Search { pause, ..search }), layers);
+    }
+
+    fn review_pause(
+        &mut self,
+        mut search: Search,
+        Pause { full, threshold }: Pause,
+        view: &View<'_>,
+        gateway: &mut Gateway,
+    ) {
+        let was_lossy = search.start.is_some_and(|start| start.loss > 0.0);
+        let span = SAMPLE.0 * if was_lossy { 4 } else { 1 };
+        let Some(latest) = view.window.last(span) else { return };
+        let (least, most) = latest.queue_range();
+        let fall = full - latest.base() - least;
+        let has_emptied =
+            fall > threshold && most - least < fall / 2.0 && latest.growth() > FULL - 1.0;
+        // The layers that it has left may fill the queue for as long as leaves take, and take all the loss.
+        let longest = self.menu.leave_delay + search.last.queue + SILENCE.as_secs_f64() / 2.0;
+        if !has_emptied && view.age.as_secs_f64() < longest {
+            return;
+        }
+        self.learn_leaves(gateway, has_emptied.then_some(search.last.is_prompt(view.age)));
+        let has_queue = has_emptied || view.samples.queued(threshold) > 0.0;
+        let is_busy = has_queue || was_lossy || view.gauge.is_lossy(&view.window, LOSS);
+        // A policer adds no delay, and passes trains at the speed of the link before it. Had the
+        // line been that fast, the search would have won more of it.
+        search.train_bps.take_if(|bps| !has_queue && *bps > 2.0 * search.most_bps);
+        let hidden = search.start.map_or(0.0, |start| start.lateness - latest.base());
+        self.beliefs.set_policed(fall < 2.0 * threshold);
+        // A policer that lost packets before the console had filled it, and loses few now, has another flow.
+        let idle_loss = view.window.last(STEADY_SPAN).unwrap_or(latest).whole_loss();
+        let was_busy = match has_queue {
+            true if has_emptied => hidden > threshold.min(fall / 3.0),
+            // A near server fills a short queue again at once, and was already overflowing it before.
+            true => was_lossy && hidden > threshold,
+            false => search.start.is_some_and(|start| idle_loss < start.loss / 4.0),
+        };
+        // The line's own loss is still there. Unless that line made a queue, it may be a full link's.
+        if let Some(Start { loss, .. }) = &mut search.start
+            && (!has_emptied || latest.whole_loss() < *loss - chance(*loss, &latest))
+        {
+            *loss = 0.0;
+        }
+        // The drain that may follow has no queue to empty, and no leave to time.
+        (search.last.queue, search.last.carried) = (0.0, FULL);
+        self.conclude(search, is_busy, was_busy);
+    }
+
     /// Shares the line or takes it all.
-    pub(super) fn conclude(&mut self, search: Search, is_busy: bool, was_busy: bool) {
+    fn conclude(&mut self, search: Search, is_busy: bool, was_busy: bool) {
         let (Search { mut last, train_bps, start, .. }, line_bps) =
             (search, search.line_bps(is_busy));
-        (self.beliefs.alone_bps, self.beliefs.is_alone_rough) = (line_bps, train_bps.is_none());
-        self.beliefs.search.put_off(self.now, 2 * DOUBT);
+        // What it has won from another download is less than the line, and no reason to doubt a better figure.
+        let knows_better = !self.beliefs.is_alone_rough && self.beliefs.alone_bps > line_bps;
+        if train_bps.is_some() || !knows_better {
+            self.beliefs.found_whole_line(line_bps, train_bps.is_none());
+        }
+        self.beliefs.rival_mut().search.put_off(self.now, 2 * DOUBT);
         let Some(start) = start.filter(|_| !was_busy && search.is_alone(line_bps)) else {
             return self.share();
         };
         if !start.was_lossless {
-            self.beliefs.rival_suspected_until = self.now + DOUBT;
+            self.beliefs.rival_mut().suspected_until = self.now + DOUBT;
         }
         if start.loss > 0.0 {
             self.beliefs.accept_loss(self.now + 3 * DOUBT, start.loss);

@@ -1,50 +1,58 @@
 //! The rate controller's states.
 
-use super::capped::Capped;
 use super::climb::Climb;
-use super::drain::Drain;
+use super::drain::{Cause, Drain};
+use super::fallback::Fallback;
 use super::follow::Follow;
-use super::overflow::Overflow;
-use super::pause::Pause;
-use super::retreat::Retreat;
 use super::search::Search;
+use super::share::Share;
 use crate::policy::layers::LayerSet;
+use crate::tuning::PROBE_STEP;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(super) enum State {
     Climb(Climb),
-    Steady,
-    Retreat(Retreat),
-    Drain(Drain),
-    Follow(Follow),
     Search(Search),
-    Pause(Pause),
-    Share,
-    Lull,
-    Overflow(Overflow),
-    Capped(Capped),
-    /// No multicast arrives. The console stays on a little, to notice when some does.
-    Silent,
+    Drain(Drain),
+    Steady,
+    Follow(Follow),
+    Share(Share),
+    Fallback(Fallback),
 }
 
 impl State {
     /// Whether it means to hold its layers for long, with the line not over full.
     pub fn is_at_rest(&self) -> bool {
-        matches!(self, Self::Steady | Self::Share | Self::Lull)
+        matches!(self, Self::Steady | Self::Share(_))
+    }
+
+    /// Whether it has overfilled the line so far, or is about to, that a slow leave makes no difference.
+    pub fn is_overfilling(&self) -> bool {
+        match self {
+            Self::Steady | Self::Share(_) => false,
+            Self::Climb(climb) => !climb.is_gentle(),
+            Self::Drain(Drain { cause: Cause::Rise, congestion, .. }) => {
+                congestion.carried < 1.0 - PROBE_STEP.0
+            }
+            _ => true,
+        }
     }
 
     pub fn is_rising(&self) -> bool {
-        matches!(self, Self::Climb(_) | Self::Search(_))
+        matches!(self, Self::Climb(_) | Self::Search(Search { pause: None, .. }))
+    }
+
+    /// Whether it has just left layers, and is watching what comes of that.
+    pub fn is_yielding(&self) -> bool {
+        matches!(self, Self::Drain(_) | Self::Search(Search { pause: Some(_), .. }))
     }
 
     /// Replaces each set of layers that it may go back to.
     pub fn refit(&mut self, fit: impl Fn(LayerSet) -> LayerSet) {
         match self {
             Self::Climb(it) => (it.origin, it.previous) = (fit(it.origin), fit(it.previous)),
-            Self::Drain(it) | Self::Retreat(Retreat { drain: it, .. }) => {
-                (it.then, it.before) = (fit(it.then), fit(it.before))
-            }
-            Self::Capped(it) => it.within = fit(it.within),
+            Self::Drain(it) => (it.then, it.before) = (fit(it.then), fit(it.before)),
+            Self::Fallback(Fallback::Capped(it)) => it.within = fit(it.within),
             _ => {}
         }
     }

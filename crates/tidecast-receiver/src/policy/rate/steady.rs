@@ -2,10 +2,12 @@
 
 use super::RateController;
 use super::drain::Cause;
+use super::estimator::Limit;
 use super::gauge::Congestion;
-use super::probing::Probing;
+use super::state::State;
 use super::view::View;
 use crate::path::Window;
+use crate::policy::layers::LayerSet;
 use crate::tuning::*;
 
 impl RateController {
@@ -13,10 +15,10 @@ impl RateController {
         let (View { gauge, clear, .. }, now) = (view, self.now);
         let Some(latest) = clear.last(gauge.span(3)) else { return };
         // The line is full meanwhile, and a failover or a neighbour's probe is over sooner.
-        let congestion = gauge.congestion(clear, 2 * SILENCE, LOSS).or_else(|| {
+        let congestion = view.congestion(2 * SILENCE, LOSS).or_else(|| {
             // A deep fall would trip the breaker in that time, which only a collapse should.
             let is_deep = |it: &Congestion| (HEAVY_LOSS / 4.0..1.0 - MOSTLY).contains(&it.carried);
-            gauge.congestion(clear, SILENCE, HEAVY_LOSS).filter(is_deep)
+            view.congestion(SILENCE, HEAVY_LOSS).filter(is_deep)
         });
         let is_calm = congestion.is_none() && gauge.is_calm(&latest);
         if (is_calm || self.has_no_less())
@@ -27,25 +29,22 @@ impl RateController {
         // A policer loses nothing under its rate, unless another download keeps trying for more.
         let keeps_losing =
             |it: Window<'_>| it.halves().iter().all(|it| gauge.is_lossy(it, LOSS / 4.0));
-        if now < self.beliefs.rival_suspected_until
+        if now < self.beliefs.rival.suspected_until
             && view.is_policed()
             && clear.last(STEADY_SPAN).is_some_and(keeps_losing)
         {
-            self.beliefs.rival_suspected_until = now;
-            self.beliefs.alone_bps = self.beliefs.available_bps.max(self.beliefs.line_bps);
+            self.beliefs.rival_mut().suspected_until = now;
+            let whole_bps = self.beliefs.available_bps.max(self.beliefs.line_bps);
+            self.beliefs.found_whole_line(whole_bps, self.beliefs.is_alone_rough);
             return self.share();
         }
         if !is_calm {
             return congestion.into_iter().for_each(|it| self.congested(it, view));
         }
-        let beliefs = &mut self.beliefs;
-        beliefs.expire(now);
+        self.beliefs.doubt_loss(now);
         let is_long = clear.last(RETRY / 2).is_some_and(|long| gauge.queued(&long) == 0.0);
-        if is_long && now - beliefs.cuts.1 > RETRY {
-            beliefs.carried(now, beliefs.available_bps);
-            (beliefs.cuts.0, beliefs.alone_bps) = (0, beliefs.available_bps);
-            beliefs.false_lulls = 0;
-            (beliefs.search.at, beliefs.is_alone_rough) = (now + 2 * DOUBT, false);
+        if is_long && now - self.beliefs.cut_at > RETRY {
+            self.beliefs.stayed_calm(now, self.rate());
         }
         if now >= self.probing.next {
             self.probe();
@@ -53,54 +52,84 @@ impl RateController {
     }
 
     pub(super) fn probe(&mut self) {
-        // A leap that fails wastes half of the line during a slow leave, which the last seconds can't repay.
-        let is_ending = 8.0 * (self.missing_bytes as f64) < DOUBT.as_secs_f64() * self.rate();
-        let is_costly = self.menu.leave_delay > 0.0 && self.line_bps().is_some() && is_ending;
-        let most_bps =
-            if is_costly { (1.0 + GENTLE_STEP) * self.beliefs.line_bps } else { f64::MAX };
-        match Probing::first_step(&self.menu, &self.beliefs, self.layers)
-            .filter(|(_, layers)| self.menu.rate(*layers) < most_bps)
-        {
+        let step = self.probing.first_step(&self.menu, &self.beliefs, self.layers);
+        match step.filter(|(_, layers)| self.may_leap_to(*layers)) {
             Some((climb, layers)) => self.take_step(climb, layers),
+            None if self.state == State::Steady => {
+                self.probing.pause(self.now, &self.menu, &self.beliefs)
+            }
             None => self.settle(self.layers),
         }
     }
 
+    /// A leap that fails wastes half of the line during a slow leave. The last seconds can't repay
+    /// that, and a limit that it has lately confirmed is no reason for it.
+    pub(super) fn may_leap_to(&self, layers: LayerSet) -> bool {
+        let Self { beliefs, menu, .. } = self;
+        let is_leap = menu.rate(layers) > (1.0 + GENTLE_STEP) * beliefs.line_bps.max(self.rate());
+        let is_ending = 8.0 * (self.missing_bytes as f64) < DOUBT.as_secs_f64() * self.rate();
+        let is_at_limit = self.rate() < (1.0 + PROBE_STEP.0) * beliefs.line_bps;
+        let is_sure = beliefs.limit == Limit::Confirmed
+            && !beliefs.is_recalled
+            && self.knows_line()
+            && self.probing.unmoved_for(self.now, beliefs) < 4 * DOUBT;
+        let is_costly = menu.leave_delay > 0.0 && self.has_found_line();
+        !(is_leap && is_costly && is_at_limit && (is_ending || is_sure))
+    }
+
     fn congested(&mut self, congestion: Congestion, view: &View<'_>) {
+        let (now, beliefs) = (self.now, view.beliefs);
         // BBR's queue may have hidden from the first climb. It shows within 10 s, at first crowds
         // nothing out, and comes back after a cut.
-        let is_doubted =
-            self.beliefs.search.is_untested() && self.now < self.beliefs.line_doubted_until;
-        if is_doubted && self.beliefs.cuts.0 > 0 && view.gauge.is_long(congestion) {
+        let is_doubted = beliefs.rival.search.is_untested() && now < beliefs.rival.may_hide_until;
+        if is_doubted && beliefs.cuts > 0 && view.gauge.is_long(congestion) {
             return self.search_again(congestion, view);
         }
         if congestion.carried < 1.0 - LOSS / 2.0 {
-            self.beliefs.line_doubted_until = self.now;
+            self.beliefs.rival_mut().may_hide_until = now;
         }
-        // Cuts converge beside a small steady flow, and another download takes up each one.
-        self.beliefs.cuts = (self.beliefs.cuts.0 + 1, self.now);
-        let is_losing =
-            self.beliefs.cuts.0 > CUTS && self.beliefs.available_bps < FULL * self.beliefs.line_bps;
-        // A queue that was soon long, though little is crowded out, is probably another download's.
-        // If the line has slowed after all, a lull follows at once, at its new rate.
-        let early = view.clear.before(view.monitor.last_arrival() - 3 * SILENCE / 2);
-        let is_newcomer = self.beliefs.available_bps > (1.0 - LEAST_STEP) * self.beliefs.line_bps
-            && self.beliefs.cuts.0 == 1
-            && self.menu.leave_delay == 0.0
-            && congestion.carried > 1.0 - PROBE_STEP.1
-            && congestion.queue.min(early.queue()) > 3.0 * view.gauge.threshold();
-        self.beliefs.unshared_bps = if is_newcomer { self.beliefs.available_bps } else { 0.0 };
-        if is_newcomer {
-            self.beliefs.alone_bps = (1.0 - MARGIN) * congestion.carried_bps;
-            // A video comes back within seconds, and may be gone again before it can be seen.
-            if self.now - std::mem::replace(&mut self.beliefs.newcomer_at, self.now) < DOUBT / 2 {
+        // So sudden a fall is the line's own, unless the cut fails.
+        let is_sudden = congestion.carried < 1.0 - PROBE_STEP.1;
+        self.beliefs.count_cuts(now, if is_sudden { 1 } else { beliefs.cuts + 1 });
+        self.beliefs.rival_mut().drop_presumption();
+        if self.is_newcomer(congestion, view) {
+            // If the line has slowed after all, a lull follows at once, at its new rate.
+            let whole_bps = (1.0 - MARGIN) * congestion.carried_bps;
+            self.beliefs.found_whole_line(whole_bps, beliefs.is_alone_rough);
+            if self.beliefs.rival_mut().seems_to_begin(now, beliefs.available_bps) {
                 self.beliefs.see_rival();
             }
             return self.share();
         }
-        match is_losing && congestion.queue > 0.0 && congestion.loss < HEAVY_LOSS / 2.0 {
+        // Cuts converge beside a small steady flow, and another download takes up each one.
+        let is_losing = beliefs.cuts >= CUTS && beliefs.available_bps < FULL * beliefs.line_bps;
+        let is_held_back = self.is_held_back();
+        // Below a crowded link each test by cutting takes many seconds.
+        let is_likely = beliefs.rival.may_be_back(now) || view.is_crowded && beliefs.cuts > 0;
+        let is_back = is_likely && congestion.carried > 1.0 - PROBE_STEP.0;
+        match congestion.queue > 0.0 && !is_sudden && (is_losing || is_held_back || is_back) {
             true => self.share(),
             false => self.cut(congestion, Cause::Other, self.layers),
         }
+    }
+
+    /// Whether links or a cap leave so much of the line free that only something else could fill it.
+    pub(super) fn is_held_back(&self) -> bool {
+        self.rate() < FULL * self.beliefs.available_bps.min(self.beliefs.alone_bps)
+    }
+
+    /// A queue that was soon long, though little is crowded out, is probably another download's.
+    fn is_newcomer(&self, congestion: Congestion, view: &View<'_>) -> bool {
+        let View { beliefs, gauge, .. } = view;
+        let early = view.clear.before(view.monitor.last_arrival() - 3 * SILENCE / 2);
+        let had_whole_line = self.rate().min(beliefs.available_bps)
+            > (1.0 - PROBE_STEP.0) * beliefs.line_bps
+            && beliefs.available_bps > (1.0 - LEAST_STEP) * beliefs.line_bps;
+        let was_soon_long = congestion.queue.min(early.queue()) > 3.0 * gauge.threshold();
+        had_whole_line
+            && was_soon_long
+            && beliefs.cuts == 0
+            && self.menu.leave_delay == 0.0
+            && congestion.carried > 1.0 - PROBE_STEP.1
     }
 }

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use super::*;
+use crate::link_part::LinkPart;
 use crate::path::{Arrival, Monitor};
 
 const TURN: Duration = Duration::from_millis(10);
@@ -33,7 +34,7 @@ impl Home {
     /// Its layers double from 50 kbit/s, and add up to 25 Mbit/s.
     fn new(line_bps: f64) -> Self {
         let rates = [1, 2, 4, 8, 16, 32, 64, 128, 128, 128].map(|it| 5e4 * f64::from(it));
-        let (mut menu, now) = (Menu::new(&rates, 10, usize::MAX), Time(Duration::from_secs(1000)));
+        let (mut menu, now) = (Menu::new(&rates, usize::MAX), Time(Duration::from_secs(1000)));
         (menu.least_bps, menu.limit_bps) = (1e5, f64::MAX);
         let (monitor, gateway, changes, queue, coming, lost) = Default::default();
         let controller = RateController::new(now, 1e6, PACKET_BITS);
@@ -52,8 +53,28 @@ impl Home {
         }
     }
 
+    fn remembering(rate_bps: f64, line_bps: f64) -> Self {
+        let mut home = Self::new(line_bps);
+        let memory = LineMemory { rate_bps: rate_bps as u64, is_limit: true, ..Default::default() };
+        home.controller.recall(home.now, &memory);
+        home.gateway.leaves_fast = Some(true);
+        home
+    }
+
+    /// The edge says that a link has been in this `state` for so many seconds, and will be for as many more.
+    fn hear(&mut self, (share, queue): LinkState, seconds: [f64; 2]) {
+        let [age, left] = seconds.map(Duration::from_secs_f64);
+        let part = LinkPart { during: self.now - age..self.now + left, loss: 1.0 - share, queue };
+        self.monitor.leave_out(part);
+        self.decide(LinkWord { troubled_since: Some(self.now - age), ..self.word() });
+    }
+
+    fn share_of_line(&self) -> f64 {
+        self.controller.rate() / self.line_bps
+    }
+
     fn word(&self) -> LinkWord {
-        LinkWord { open_bps: self.menu.most_bps(), is_crowded: true, ..LinkWord::default() }
+        LinkWord { is_crowded: true, ..LinkWord::default() }
     }
 
     /// Plays so many seconds, in which `link` says how the link fares at each time.
@@ -94,6 +115,7 @@ impl Home {
             silence: self.now - self.monitor.last_arrival().max(self.changed),
             unicast_bytes: 0,
             spare_unicast: false,
+            are_groups_stuck: false,
             monitor: &mut self.monitor,
             gateway: &mut self.gateway,
         });
@@ -103,7 +125,7 @@ impl Home {
     }
 }
 
-/// Its first climb ends early, and then a neighbour's trial comes before any small step can be judged.
+/// Its first climb ends early, and then a link's next overflow comes before any small step can be judged.
 #[test]
 fn a_crowded_links_queue_is_not_long_taken_for_the_lines_limit() {
     for (period, leave_delay) in [(1.2, 0.0), (1.2, 2.0), (1.5, 0.0), (2.0, 2.0)] {
@@ -113,9 +135,15 @@ fn a_crowded_links_queue_is_not_long_taken_for_the_lines_limit() {
             home.play(0.1, home.word(), |_| CALM);
         }
         home.line_bps = 14e6;
-        home.play(10.0, home.word(), |at| if at % period < 0.6 { (0.9, 0.06) } else { CALM });
+        let (full, word) = ((0.9, 0.06), home.word());
+        for _ in 0..(10.0 / period) as u32 {
+            home.play(0.6, word, |_| full);
+            home.play(0.6, word, |_| CALM);
+            home.hear(full, [1.2, 0.01]);
+            home.play(period - 1.2, word, |_| CALM);
+        }
         let bps = home.controller.available_bps();
-        assert!(bps > 13e6, "{bps} bit/s with a trial every {period} s");
+        assert!(bps > 13e6, "{bps} bit/s with an overflow every {period} s");
     }
 }
 
@@ -125,7 +153,8 @@ fn a_queue_that_shows_only_at_a_higher_rate_does_not_make_a_console_go_to_and_fr
     for queue in [0.008, 0.015, 0.025] {
         let mut home = Home::new(14e6);
         home.play(0.2, home.word(), |_| CALM);
-        home.play(5.0, LinkWord { is_full: true, loss: 0.02, ..home.word() }, |_| (0.98, queue));
+        home.hear((0.98, queue), [0.0, 5.0]);
+        home.play(5.0, LinkWord { is_full: true, ..home.word() }, |_| (0.98, queue));
         assert!(home.changes < 25, "{} changes of layers behind {queue} s", home.changes);
     }
 }
@@ -138,16 +167,57 @@ fn a_first_climb_steps_across_a_gap_in_the_open_layers() {
     assert!(home.controller.layers().contains(7), "{} bit/s", home.controller.rate());
 }
 
-/// Its first overshoot met a link's trouble too, so it took that layer for more than the link carries.
+/// Its first overshoot met a link's trouble too.
 #[test]
-fn a_ceiling_does_not_hide_the_line_below_a_crowded_link() {
+fn a_limit_that_was_met_once_does_not_hide_the_line_below_a_crowded_link() {
     let mut home = Home::new(6.4e6);
-    home.play(20.0, home.word(), |_| CALM);
-    home.line_bps = 10e6;
-    home.controller.beliefs.ceiling =
-        Some(ceiling::Ceiling { layers: 7, set: home.now, carried: Some(0.79) });
     home.menu.leave_delay = 2.0;
-    home.controller.probing.next = home.now;
+    while !home.controller.is_steady() {
+        home.play(0.1, home.word(), |_| CALM);
+    }
+    home.line_bps = 10e6;
     home.play(12.0, home.word(), |_| CALM);
     assert!(home.controller.available_bps() > 9.5e6, "{}", home.controller.available_bps());
+}
+
+#[test]
+fn a_remembered_line_is_filled_at_once() {
+    let mut home = Home::remembering(14e6, 14.1e6);
+    home.play(0.3, LinkWord::default(), |_| CALM);
+    assert!(home.share_of_line() > 0.97, "{}", home.share_of_line());
+}
+
+#[test]
+fn a_wrong_memory_is_corrected_within_seconds() {
+    for times in [0.15, 0.3, 0.6, 0.9, 1.1, 1.5, 2.2, 3.0, 5.0, 12.0] {
+        let line_bps = if times < 1.0 { 12e6 } else { 2e6 };
+        let mut home = Home::remembering(times * line_bps, line_bps);
+        home.play(6.0, LinkWord::default(), |_| CALM);
+        let share = home.controller.available_bps() / line_bps;
+        assert!((0.9..1.06).contains(&share), "{share} of the line, from {times} times that");
+        home.play(20.0, LinkWord::default(), |_| CALM);
+        let kept = home.controller.memory().unwrap().rate_bps as f64 / line_bps;
+        assert!((0.95..1.02).contains(&kept), "it keeps {kept}, from {times} times the line");
+    }
+}
+
+#[test]
+fn word_of_a_links_trouble_takes_back_the_cut_that_it_caused() {
+    let (mut home, full) = (Home::remembering(14e6, 14.1e6), (0.6, 0.04));
+    home.play(10.0, LinkWord::default(), |_| CALM);
+    home.play(2.0, LinkWord::default(), |_| full);
+    assert!(home.share_of_line() < 0.7);
+    home.hear(full, [2.1, 20.0]);
+    home.play(15.0, home.word(), |_| full);
+    assert!(home.controller.available_bps() > 13.5e6, "{}", home.controller.available_bps());
+}
+
+#[test]
+fn a_line_that_slows_below_a_full_link_is_still_followed() {
+    let (mut home, full) = (Home::remembering(14e6, 14.1e6), (0.95, 0.03));
+    home.play(10.0, home.word(), |_| CALM);
+    home.hear(full, [0.0, 16.0]);
+    home.line_bps = 7e6;
+    home.play(6.0, home.word(), |_| full);
+    assert!(home.controller.available_bps() < 7.6e6, "{}", home.controller.available_bps());
 }

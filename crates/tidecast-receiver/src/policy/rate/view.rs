@@ -4,12 +4,23 @@ use std::time::Duration;
 
 use tidecast_wire::time::Time;
 
-use super::beliefs::Beliefs;
+use super::estimator::Beliefs;
 use super::gauge::{Congestion, Gauge};
-use super::link::LinkWord;
 use crate::path::{Gateway, Monitor, Window};
 use crate::policy::layers::{LayerSet, Menu};
 use crate::tuning::*;
+
+/// What the edge says of the console's links. Their part of its loss and queue is already out of its samples.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct LinkWord {
+    /// Whether they have closed some of its layers.
+    pub is_short: bool,
+    pub is_full: bool,
+    /// Whether one has lately been full, so that word of new trouble will soon follow that.
+    pub is_crowded: bool,
+    /// When a link's trouble began or grew, if word of that has just come.
+    pub troubled_since: Option<Time>,
+}
 
 /// What the controller is told at each turn.
 pub(crate) struct Conditions<'a> {
@@ -28,6 +39,8 @@ pub(crate) struct Conditions<'a> {
     /// The bytes that have come by unicast, and whether its links have room for more.
     pub unicast_bytes: u64,
     pub spare_unicast: bool,
+    /// Whether the system says that routers ignore its joins and leaves.
+    pub are_groups_stuck: bool,
 }
 
 /// What it makes of that, for its state to read.
@@ -35,6 +48,7 @@ pub(super) struct View<'a> {
     pub menu: Menu,
     pub beliefs: Beliefs,
     pub gauge: Gauge,
+    pub is_crowded: bool,
     /// How long ago the console chose its layers or entered this state.
     pub age: Duration,
     /// Whether the layers have all brought a packet, or have had ample time to.
@@ -49,10 +63,27 @@ pub(super) struct View<'a> {
     pub window: Window<'a>,
     /// Those of them since the layers that it left went off the line.
     pub clear: Window<'a>,
+    /// The samples since it entered this state, whatever layers have opened or closed meanwhile.
+    pub rested: Window<'a>,
     pub monitor: &'a Monitor,
 }
 
 impl View<'_> {
+    /// The congestion that has lasted for `span`, as a queue or as loss past `least_loss`. Below a
+    /// crowded link it must also have outlasted word of that link, while the open layers kept changing.
+    pub fn congestion(&self, span: Duration, least_loss: f64) -> Option<Congestion> {
+        let Self { gauge, clear, .. } = self;
+        if !self.is_crowded {
+            return gauge.congestion(clear, span, least_loss);
+        }
+        let is_troubled = |it: &Window<'_>| {
+            gauge.queued(it) > 1.0 - MOSTLY || it.loss() > gauge.own_loss + least_loss
+        };
+        let has_lasted = self.rested.last(span + WORD_DELAY)?.halves().iter().all(is_troubled);
+        let lately = if clear.covers(span) { span } else { gauge.span(6) };
+        has_lasted.then(|| gauge.congestion(clear, lately, least_loss))?
+    }
+
     /// What a busy bottleneck carries for all its flows, if that shows.
     pub fn train_bps(&self) -> Option<f64> {
         self.monitor.train_speed().map(|packets| packets * self.gauge.packet_bits)
