@@ -326,7 +326,7 @@ impl Attachment {
         let lines_bps = part.title.lines_bps;
         if repeaters_link.is_some() {
             (part.link.fetching, part.title.lines_bps, part.member.held) = (1, 0, LayerSet::NONE);
-            part.link.demand_bps += lines_bps;
+            (part.link.relying, part.link.demand_bps) = (1, part.link.demand_bps + lines_bps);
             part.link.relay_bps = lines_bps;
         }
         let copied_at = needs.relayed.map(|relayed| relayed.link).or(repeaters_link);

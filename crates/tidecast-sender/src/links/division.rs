@@ -16,6 +16,10 @@ use super::title_cost::Demand;
 use super::usage::{LinkUsage, TitleUsage};
 use crate::base::tuning::{CHANNEL_FILL, CONTROL_BPS, LINK_FILL, MINORITY_SHARE};
 
+/// A console on unicast asks for twice its best rate. This share of that comes before sweeps and parts
+/// that have members. The rest keeps only new ones closed, so that none opens and closes by turns.
+const NEEDED: f64 = 0.6;
+
 /// For each of a title's channels, how many of its first layers are open.
 pub type Opening = [LayerIndex; MAX_CHANNELS];
 
@@ -72,7 +76,9 @@ pub fn divide(supply: Supply, usage: &LinkUsage, titles: &[Demand]) -> Division 
                 (open.height(), LayerSet::first(open.height()).without(open));
         }
         if !is_short {
-            open_extras(titles, &mut openings, room, relying_demand - kept);
+            let needed_bps = (NEEDED * relying_demand - kept).max(0.0);
+            let unmet_bps = relying_demand - kept - needed_bps;
+            open_extras(titles, &mut openings, room, Relying { needed_bps, unmet_bps });
         }
     }
     let load = |(place, Demand { cost, usage, .. }): (usize, &Demand)| {
@@ -92,9 +98,18 @@ pub fn divide(supply: Supply, usage: &LinkUsage, titles: &[Demand]) -> Division 
     }
 }
 
+/// What the homes without multicast ask beyond the share that they keep against the first channels.
+struct Relying {
+    needed_bps: f64,
+    /// What they ask beyond that. Channels that have no members leave it.
+    unmet_bps: f64,
+}
+
 /// Opens what else there is room for: the layers that no console wants yet, then the spare, and
-/// then sweeps and parts. Unless those are in use already, they leave `unmet_bps` for unicast.
-fn open_extras(titles: &[Demand], openings: &mut [Opening], mut room: f64, unmet_bps: f64) {
+/// then sweeps and parts.
+fn open_extras(titles: &[Demand], openings: &mut [Opening], room: f64, relying_bps: Relying) {
+    let Relying { needed_bps, unmet_bps } = relying_bps;
+    let mut room = room - needed_bps;
     let uses_parts = |usage: &TitleUsage| usage.flowing[1..].iter().any(|layers| *layers > 0);
     let mut order: Vec<_> = titles.iter().zip(openings).collect();
     order.sort_by_key(|(Demand { usage, .. }, _)| {
@@ -102,7 +117,11 @@ fn open_extras(titles: &[Demand], openings: &mut [Opening], mut room: f64, unmet
     });
     for (Demand { cost, usage, .. }, opening) in order {
         let paid_bps = cost.bps(opening[0]);
-        let fits = |layers: &LayerIndex| cost.bps(*layers) - paid_bps <= room;
+        // Ordinary layers come before unicast once they are wanted, so they need not wait for that.
+        let fits = |layers: &LayerIndex| {
+            cost.bps(*layers) - paid_bps
+                <= if *layers <= cost.ordinary { room + needed_bps } else { room }
+        };
         opening[0] = (opening[0]..=cost.layers()).take_while(fits).last().unwrap_or(opening[0]);
         let load = |layers: LayerIndex| cost.bps(layers.min(usage.wanted));
         room -= load(opening[0]) - paid_bps;
@@ -206,11 +225,21 @@ mod tests {
     }
 
     #[test]
-    fn parts_give_way_to_unicast_only_until_they_have_members() {
+    fn parts_give_way_to_homes_without_multicast_even_if_they_have_members() {
         let mut crowd = [title(5000, 11, 3)];
         assert_eq!(on(5.0, 100, &crowd).openings[0][1], 0);
         crowd[0].1.flowing = padded(&[0, 11]);
-        assert_eq!(on(5.0, 100, &crowd).openings[0][1], 12);
+        let division = on(5.0, 100, &crowd);
+        assert_eq!(division.openings[0], padded(&[11]));
+        assert!(division.unicast_bps > 3 * LINE);
+    }
+
+    #[test]
+    fn a_part_that_has_members_stays_open_where_a_new_one_would_not_open() {
+        let mut crowd = [title(5000, 11, 2)];
+        assert_eq!(on(5.0, 4, &crowd).openings[0][1], 0);
+        crowd[0].1.flowing = padded(&[11, 11]);
+        assert!(on(5.0, 4, &crowd).openings[0][1] >= 11);
     }
 
     #[test]

@@ -314,7 +314,7 @@ impl LinkState {
                 .collect(),
             repeated: total.repeated,
             slowed: total.slowed,
-            multicast_bps: self.multicast_bps,
+            multicast_bps: self.titles.values().map(LinkTitle::held_bps).sum::<f64>() as u64,
             unicast_bps: total.unicast_bps,
             relay_bps: total.relay_bps,
             ..idle

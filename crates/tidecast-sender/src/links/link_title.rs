@@ -131,6 +131,12 @@ impl LinkTitle {
             .map_or(LayerSet::NONE, |(opening, gaps)| LayerSet::first(opening[0]).without(gaps))
     }
 
+    /// The rate of the layers that its members hold.
+    pub fn held_bps(&self) -> f64 {
+        let held = self.recent.last().into_iter().flat_map(|it| &it.held);
+        held.map(|layers| self.cost.rate(*layers)).sum()
+    }
+
     /// The rate of the layers that may have been on the link at any time since then.
     pub fn most_bps_since(&self, since: Time) -> f64 {
         (0..MAX_CHANNELS).map(|channel| self.cost.rate(self.flowing(since, channel))).sum()

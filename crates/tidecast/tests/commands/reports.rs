@@ -29,7 +29,7 @@ fn a_report_has_each_download_and_its_links_peak_and_outlasts_a_restart() {
     assert!(figures["stretch"]["p99"].as_f64().unwrap() >= 1.0, "{figures}");
     let link = &figures["links"][0];
     assert_eq!((link["name"].as_str(), link["downloads"].as_u64()), (Some("<i>root"), Some(3)));
-    for (peak, most) in [("peak_bps", 1_000_000_000), ("unicast_peak_bps", 100_000_000)] {
+    for (peak, most) in [("peak_bps", 100_000_000), ("unicast_peak_bps", 100_000_000)] {
         assert!((1..most).contains(&link[peak].as_u64().unwrap()), "{figures}");
     }
 
