@@ -301,6 +301,11 @@ fn start_senders(
         })
     };
     let mut threads = transmitters.enumerate().map(start).collect::<Result<Vec<_>, _>>()?;
+    let (worker, own) = (channel_sender.take_link_worker().expect("it is new"), context.clone());
+    threads.push(spawn("links".to_owned(), move || {
+        sender::run_link_worker(&own, worker);
+        Ok(())
+    })?);
     let context = context.clone();
     threads.push(spawn("channels".to_owned(), move || {
         sender::run_channel_sender(&context, channel_sender, disk, heartbeats);

@@ -1,5 +1,5 @@
-//! The threads that send channels: one decides which and exchanges heartbeats, and the others
-//! each send some of the packets.
+//! The threads that send channels: one decides which and exchanges heartbeats, one divides the links,
+//! and the others each send some of the packets.
 
 use std::io;
 use std::net::SocketAddr;
@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tidecast_net::{Socket, now};
-use tidecast_sender::{ChannelOutput, ChannelSender, Transmitter, Unsent};
+use tidecast_sender::{ChannelOutput, ChannelSender, LinkWorker, Transmitter, Unsent};
 use tidecast_wire::catalogue::Epoch;
 use tidecast_wire::descriptor::Descriptor;
 use tidecast_wire::ids::EdgeId;
@@ -57,6 +57,17 @@ pub(crate) fn run_channel_sender(
             (true, false) => tracing::info!("offering to send channels again"),
             _ => {}
         }
+        sleep(due - now());
+    }
+}
+
+pub(crate) fn run_link_worker(context: &Context, mut worker: LinkWorker) {
+    let mut view = View::new(&context.fleet);
+    while !context.is_stopping() {
+        let due = worker.run(view.moment(), &mut |edge, beat| match edge {
+            Some(edge) => context.fleet.send_datagram(edge, beat.into()),
+            None => context.fleet.broadcast(beat.into()),
+        });
         sleep(due - now());
     }
 }

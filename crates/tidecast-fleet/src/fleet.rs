@@ -117,7 +117,12 @@ impl Fleet {
 
     /// Sends 1 to [`MAX_DATAGRAM`](crate::MAX_DATAGRAM) bytes to every other edge, unreliably. It never blocks.
     pub fn broadcast(&self, datagram: Bytes) {
-        self.node.mesh.broadcast(datagram);
+        self.node.mesh.send_datagram(None, datagram);
+    }
+
+    /// Sends the same kind of datagram to one edge.
+    pub fn send_datagram(&self, edge: EdgeId, datagram: Bytes) {
+        self.node.mesh.send_datagram(Some(edge), datagram);
     }
 
     /// Opens a bulk stream to another edge. It fails within 250 ms if that edge is known to be down.

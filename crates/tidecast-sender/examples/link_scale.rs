@@ -1,7 +1,8 @@
-//! Measures what a large map costs an edge: CPU, and heartbeats to the other edges.
+//! Measures what 100,000 full links cost one of 16 edges, in CPU and in packets.
 //!
-//! It runs 24 edges' real session tables and channel senders on a virtual clock, with no QUIC and
-//! no channel packets. Every access link has 20 consoles of three titles, and is half full or more.
+//! It runs one edge's real session table, channel sender and link worker on a virtual clock, with no
+//! QUIC and no channel packets. Every access link has 50 consoles of five titles. The other edges
+//! say of each link that they share whatever this one says of it.
 //!
 //!     cargo run --release -p tidecast-sender --example link_scale
 
@@ -9,16 +10,18 @@ use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use rand::rngs::SmallRng;
-use rand::{Rng, SeedableRng};
+use tidecast_sender::heartbeat::{self, Item};
+use tidecast_sender::links::Homes;
 use tidecast_sender::{
-    Blocks, ChannelOutput, ChannelSender, Connections, Limits, Moment, Read, SessionId,
+    Blocks, ChannelOutput, ChannelSender, Connections, Limits, LinkWorker, Moment, Read, SessionId,
     SessionTable, SharedState, Transmitter, Unsent, plan,
 };
 use tidecast_wire::catalogue::{Catalogue, Epoch, Provider, Title};
 use tidecast_wire::code::{CodedRow, Generation, HashList, RowId};
+use tidecast_wire::crowding::{CALM_BEAT, LinkAdvice, PathReport, SLOT, Sample, slot_at};
 use tidecast_wire::descriptor::Descriptor;
 use tidecast_wire::ids::{BlockIndex, EdgeId, ObjectId};
+use tidecast_wire::layer_set::LayerSet;
 use tidecast_wire::layout::Layout;
 use tidecast_wire::message::{Measurements, Message, Notice, Request, ToConsole};
 use tidecast_wire::network_map::{Description, Link, NetworkMap, Prefix};
@@ -28,81 +31,138 @@ use tidecast_wire::studio::CopyId;
 use tidecast_wire::time::{FleetTime, Time, TimeOfDay};
 use tidecast_wire::token::Claims;
 
-const EDGES: usize = 24;
-const CONSOLES_PER_LINK: usize = 20;
+const EDGES: usize = 16;
+const LINKS: usize = 100_000;
+const CONSOLES_PER_LINK: usize = 50;
 const LINKS_PER_REGION: usize = 50;
+const FIRST_ACCESS_LINK: usize = 1 + LINKS / LINKS_PER_REGION;
+const TITLES: usize = 5;
 const GBIT: u64 = 1_000_000_000;
 const TICK: Duration = Duration::from_millis(10);
 /// In ticks: consoles arrive from the first time to the second, and the last span is measured.
-const ARRIVALS: std::ops::Range<usize> = 100..600;
-const MEASURED: std::ops::Range<usize> = 1500..2000;
+const ARRIVALS: std::ops::Range<usize> = 100..1100;
+const MEASURED: std::ops::Range<usize> = 2500..5500;
 const REPORT_TICKS: usize = 500;
+const SLOT_TICKS: usize = (SLOT.as_millis() / TICK.as_millis()) as usize;
+
+#[derive(Clone, Copy)]
+struct Case {
+    name: &'static str,
+    /// How many edges have each link's consoles.
+    edges: usize,
+    /// What neighbours leave of a link's 2 Gbit/s.
+    room_bps: f64,
+}
+
+/// The time that each thread took, its longest run, and what was sent.
+#[derive(Default)]
+struct Cost {
+    worker: (Duration, Duration),
+    heartbeats: (Duration, Duration),
+    sessions: (Duration, Duration),
+    peer_bytes: usize,
+    samples: usize,
+}
 
 fn main() {
     println!(
-        "| Links | Consoles move | Consoles an edge | CPU of an edge | Sent to each other edge |"
+        "| Links | Worker | Heartbeats' thread, and its longest run | Sessions | To each other edge | Samples and statuses a second |"
     );
-    println!("|---|---|---|---|---|");
-    for moves in [true, false] {
-        for links in [100, 1000, 10_000] {
-            let (cpu, bytes) = measure(links, moves);
-            let seconds = (TICK * MEASURED.len() as u32).as_secs_f64() * EDGES as f64;
-            let (percent, kb) = (100.0 * cpu.as_secs_f64() / seconds, bytes as f64 / seconds / 1e3);
-            let each = links * CONSOLES_PER_LINK / EDGES;
-            println!("| {links} | {moves} | {each} | {percent:.1}% of a core | {kb:.0} kB/s |");
-        }
+    println!("|---|---|---|---|---|---|");
+    for case in [
+        Case { name: "Consoles at home", edges: 1, room_bps: 2e9 },
+        Case { name: "Each on three edges", edges: 3, room_bps: 2e9 },
+        Case { name: "At home, and all crowded", edges: 1, room_bps: 1.2e9 },
+    ] {
+        let (Cost { worker, heartbeats, sessions, peer_bytes, samples }, statuses) = measure(case);
+        let seconds = (TICK * MEASURED.len() as u32).as_secs_f64();
+        let [worker, beats, sessions] =
+            [worker, heartbeats, sessions].map(|it| it.0.as_secs_f64() / seconds);
+        let [kb, samples, statuses] =
+            [peer_bytes / 1000 / (EDGES - 1), samples, statuses].map(|it| it as f64 / seconds);
+        let (name, longest) = (case.name, heartbeats.1.as_millis());
+        println!(
+            "| {name} | {worker:.2} cores | {beats:.2}, {longest} ms | {sessions:.2} | {kb:.0} kB/s | {samples:.0}, {statuses:.0} |"
+        );
     }
 }
 
-/// The time that all the channel senders took in the measured span, and the bytes they broadcast.
-fn measure(links: usize, moves: bool) -> (Duration, usize) {
-    let (catalogue, provider) = catalogue(links);
-    let mut edges: Vec<_> = (0..EDGES).map(|id| Edge::new(id, provider)).collect();
-    let mut rng = SmallRng::seed_from_u64(1);
-    let consoles = links * CONSOLES_PER_LINK;
-    let mut places: Vec<_> = (0..consoles).map(|_| (rng.random_range(0..EDGES), 0)).collect();
-    let (mut cpu, mut bytes) = (Duration::ZERO, 0);
+/// What the measured span cost, and the statuses that consoles were sent in it.
+fn measure(case: Case) -> (Cost, usize) {
+    let (catalogue, provider) = catalogue(LINKS);
+    let (mut edge, mut cost) = (Edge::new(provider), Cost::default());
+    let homes = Homes::new(catalogue.network.as_ref().unwrap());
+    let home = |link: &usize| {
+        homes.first((FIRST_ACCESS_LINK + link) as u32, catalogue.edges.keys().copied())
+    };
+    let links =
+        Vec::from_iter((0..LINKS).filter(|link| usize::from(home(link).unwrap().0) < case.edges));
+    let each = CONSOLES_PER_LINK / case.edges;
+    let (mut worker_due, mut echoes) = (Time::default(), Vec::<(EdgeId, Vec<u8>)>::new());
     for tick in 1..MEASURED.end {
         let now = Time(TICK * tick as u32);
         let moment = Moment { now, fleet_now: Some(FleetTime(now.0)), catalogue: &catalogue };
-        let arrival = |console: usize| ARRIVALS.start + console % ARRIVALS.len();
-        for (console, (edge, session)) in places.iter_mut().enumerate() {
-            let Some(age) = tick.checked_sub(arrival(console)) else { continue };
-            if age == 0 {
-                *session = edges[*edge].admit(moment, console);
-            } else if age % REPORT_TICKS == 0
-                && let Some(home) = edges[*edge].report(moment, *session, age).filter(|_| moves)
-            {
-                edges[*edge].sessions.disconnect(*session);
-                (*edge, *session) = (home, edges[home].admit(moment, console));
-            }
-        }
-        for edge in &mut edges {
-            edge.sessions.run(moment, &mut NoBlocks, &mut edge.consoles);
-            // With no lease it sends nothing, but an edge whose transmitter never ran would be unfit.
-            edge.transmitter.run(
-                Moment { fleet_now: None, ..moment },
-                &mut NoBlocks,
-                &mut NoOutput,
-            );
-        }
         if tick == MEASURED.start {
-            (cpu, bytes) = (Duration::ZERO, 0);
+            (cost, edge.consoles.statuses) = Default::default();
         }
-        let began = Instant::now();
-        for from in 0..EDGES {
-            let mut beats = Vec::new();
-            edges[from].sender.run(moment, &mut NoBlocks, &mut |beat| beats.push(beat));
-            bytes += beats.iter().map(Vec::len).sum::<usize>();
-            for (_, edge) in edges.iter_mut().enumerate().filter(|(to, _)| *to != from) {
-                beats.iter().for_each(|beat| edge.sender.hear(now, EdgeId(from as u16), beat));
+        timed(&mut cost.sessions, || {
+            if ARRIVALS.contains(&tick) {
+                for link in links.iter().skip(tick - ARRIVALS.start).step_by(ARRIVALS.len()) {
+                    (0..each).for_each(|nth| edge.admit(moment, link * CONSOLES_PER_LINK + nth));
+                }
             }
+            let sessions = edge.consoles.all.len();
+            (tick % REPORT_TICKS..sessions)
+                .step_by(REPORT_TICKS)
+                .for_each(|it| edge.report(moment, it));
+            for first in (tick % SLOT_TICKS * each..sessions).step_by(SLOT_TICKS * each) {
+                cost.samples += edge.sample(moment, first..first + each, case.room_bps);
+            }
+            edge.sessions.run(moment, &mut NoBlocks, &mut edge.consoles);
+        });
+        // With no lease it sends nothing, but an edge whose transmitter never ran would be unfit.
+        edge.transmitter.run(Moment { fleet_now: None, ..moment }, &mut NoBlocks, &mut NoOutput);
+        let mut beats = Vec::new();
+        timed(&mut cost.heartbeats, || {
+            echoes.drain(..).for_each(|(from, beat)| edge.sender.hear(now, from, &beat));
+            edge.sender.run(moment, &mut NoBlocks, &mut |beat| beats.push((None, beat)));
+        });
+        if now >= worker_due {
+            worker_due = timed(&mut cost.worker, || {
+                edge.worker.run(moment, &mut |to, beat| beats.push((to, beat)))
+            });
         }
-        cpu += began.elapsed();
+        for (to, beat) in beats {
+            let peers = (1..EDGES as u16).map(EdgeId).filter(|it| to.is_none_or(|to| to == *it));
+            cost.peer_bytes += peers.clone().count() * beat.len();
+            echoes.extend(peers.flat_map(|peer| echo(&beat, peer, case).map(move |it| (peer, it))));
+        }
     }
-    let sessions: usize = edges.iter().map(|edge| edge.consoles.addresses.len()).sum();
-    assert_eq!(sessions > consoles * 5 / 4, moves, "{sessions} sessions of {consoles} consoles");
-    (cpu, bytes)
+    (cost, edge.consoles.statuses)
+}
+
+/// What another edge says in turn. Every edge shares the higher links, and a few share each access link.
+fn echo(beat: &[u8], from: EdgeId, case: Case) -> impl Iterator<Item = Vec<u8>> + use<> {
+    let mut items = heartbeat::decode(beat).unwrap();
+    items.retain_mut(|item| match item {
+        Item::Link(it) => {
+            (it.link() as usize) < FIRST_ACCESS_LINK || usize::from(from.0) < case.edges
+        }
+        Item::Edge { hears, vouches, .. } => {
+            *hears = (0..EDGES as u16).map(EdgeId).collect();
+            vouches.clone_from(hears);
+            true
+        }
+        _ => false,
+    });
+    heartbeat::encode(&items).into_iter()
+}
+
+fn timed<T>((total, longest): &mut (Duration, Duration), work: impl FnOnce() -> T) -> T {
+    let began = Instant::now();
+    let result = work();
+    (*total, *longest) = (*total + began.elapsed(), began.elapsed().max(*longest));
+    result
 }
 
 fn catalogue(access_links: usize) -> (Catalogue, Provider) {
@@ -110,10 +170,10 @@ fn catalogue(access_links: usize) -> (Catalogue, Provider) {
     let link = |index: usize| {
         let (parent, rate_bps, prefixes) = match index.checked_sub(1 + regions) {
             _ if index == 0 => (None, 1000 * GBIT, Vec::new()),
-            None => (Some(0), 100 * GBIT, Vec::new()),
+            None => (Some(0), 20 * GBIT, Vec::new()),
             Some(access) => {
-                let prefix = Prefix::new(address(access * CONSOLES_PER_LINK), 24).unwrap();
-                (Some(1 + access / LINKS_PER_REGION), 4 * GBIT, vec![prefix])
+                let prefix = Prefix::new(address(access * CONSOLES_PER_LINK), 26).unwrap();
+                (Some(1 + access / LINKS_PER_REGION), 2 * GBIT, vec![prefix])
             }
         };
         let (name, parent) = (index.to_string().parse().unwrap(), parent.map(|p| p as u32));
@@ -136,7 +196,7 @@ fn catalogue(access_links: usize) -> (Catalogue, Provider) {
     let (start, end) = (FleetTime::default(), FleetTime(Duration::from_secs(60)));
     let catalogue = Catalogue {
         edges: (0..EDGES).map(|id| (EdgeId(id as u16), edge_address(id))).collect(),
-        titles: (0..3).map(title).collect(),
+        titles: (0..TITLES as u32).map(title).collect(),
         epochs: vec![Epoch { sequence: 1, start, end, secret: Secret::new([2; 32]) }],
         network: Some(Arc::new(map.unwrap())),
         ..Catalogue::default()
@@ -146,7 +206,7 @@ fn catalogue(access_links: usize) -> (Catalogue, Provider) {
 
 fn address(console: usize) -> IpAddr {
     let (link, host) = (console / CONSOLES_PER_LINK, console % CONSOLES_PER_LINK);
-    Ipv4Addr::from_bits((10 << 24 | link << 8 | host) as u32).into()
+    Ipv4Addr::from_bits((10 << 24 | link << 6 | host) as u32).into()
 }
 
 fn edge_address(id: usize) -> SocketAddr {
@@ -155,18 +215,20 @@ fn edge_address(id: usize) -> SocketAddr {
 
 struct Edge {
     sender: ChannelSender,
+    worker: LinkWorker,
     transmitter: Transmitter,
     sessions: SessionTable,
     consoles: Consoles,
 }
 
 impl Edge {
-    fn new(id: usize, provider: Provider) -> Self {
+    fn new(provider: Provider) -> Self {
         let limits = Limits { members: u64::MAX, connections: u64::MAX };
         let shared = SharedState::new(Arc::default(), limits, provider);
-        let (sender, transmitter) =
-            ChannelSender::new(EdgeId(id as u16), &[edge_address(id).ip()], shared.clone());
+        let (mut sender, transmitter) =
+            ChannelSender::new(EdgeId(0), &[edge_address(0).ip()], shared.clone());
         Self {
+            worker: sender.take_link_worker().unwrap(),
             sender,
             transmitter,
             sessions: SessionTable::new(shared, 1),
@@ -179,13 +241,13 @@ impl Edge {
         self.sessions.hear(moment, session, message, &mut NoBlocks, &mut self.consoles);
     }
 
-    fn admit(&mut self, moment: Moment<'_>, console: usize) -> SessionId {
-        let session = self.consoles.addresses.len();
-        self.consoles.addresses.push(address(console));
+    fn admit(&mut self, moment: Moment<'_>, number: usize) {
+        let session = self.consoles.all.len();
+        self.consoles.all.push(Console { number, ..Console::default() });
         self.sessions.connect(moment.now, session);
-        let name = (console % 10).saturating_sub(7).to_string().parse().unwrap();
+        let name = (number % TITLES).to_string().parse().unwrap();
         let hello = Request::Hello {
-            token: console.to_string(),
+            token: number.to_string(),
             name,
             grace: None,
             max_channels: Some(u8::MAX),
@@ -196,41 +258,83 @@ impl Edge {
         };
         self.say(moment, session, hello);
         self.say(moment, session, Request::Join(0));
-        session
     }
 
-    /// Returns the edge that the console is invited to.
-    fn report(&mut self, moment: Moment<'_>, session: SessionId, age: usize) -> Option<usize> {
+    fn report(&mut self, moment: Moment<'_>, session: SessionId) {
+        let Console { number, open, advice, .. } = self.consoles.all[session];
+        let (elapsed_ms, line_bps) =
+            (moment.now.0.as_millis() as u64, GBIT / (1 + number as u64 % 13));
         let measurements = Measurements {
-            elapsed_ms: 10 * age as u64,
-            missing_blocks: 100_000,
-            channel_packets: 250 * age as u64,
-            line_bps: 300_000_000,
-            channel_bps: 300_000_000,
+            elapsed_ms,
+            missing_blocks: 100_000 - elapsed_ms as u32 / 10,
+            channel_packets: elapsed_ms,
+            line_bps,
+            channel_bps: line_bps,
             layers: 14,
+            path: PathReport { held: open, has_found_line: true, is_sampling: advice.is_witness },
             ..Measurements::default()
         };
         self.say(moment, session, Request::Report(measurements));
-        let home = self.consoles.invitation.take()?;
-        (0..EDGES).find(|id| edge_address(*id) == home)
     }
+
+    /// Has the witnesses among a link's consoles tell of its overflow, and returns how many did.
+    fn sample(
+        &mut self,
+        moment: Moment<'_>,
+        sessions: std::ops::Range<SessionId>,
+        room_bps: f64,
+    ) -> usize {
+        let title = moment.catalogue.titles.values().next().unwrap();
+        let rate = |it: &Console| {
+            it.open.iter().map(|layer| title.plan.rate_bps(&title.layout, layer)).sum::<u64>()
+        };
+        let consoles = &mut self.consoles.all[sessions.clone()];
+        let lost = 1.0 - room_bps / consoles[..TITLES].iter().map(rate).sum::<u64>() as f64;
+        consoles[0].lossy_slots = if lost > 0.0 { consoles[0].lossy_slots + 1 } else { 0 };
+        let (slots, slot, mut sent) = (consoles[0].lossy_slots, slot_at(moment.now.0), 0);
+        for session in sessions.filter(|_| slots > 0) {
+            let Console { open, advice, .. } = self.consoles.all[session];
+            let is_due = slots <= 3 || slot.is_multiple_of(advice.beat.unwrap_or(CALM_BEAT).into());
+            if advice.is_witness && is_due {
+                let missed = vec![u64::MAX >> (64.0 * (1.0 - lost)).min(63.0) as u32; open.len()];
+                let sample =
+                    Sample { slot, layers: open, missed, queue_ms: 30, ..Sample::default() };
+                self.say(moment, session, Request::Sample(sample));
+                sent += 1;
+            }
+        }
+        sent
+    }
+}
+
+#[derive(Clone, Copy, Default)]
+struct Console {
+    number: usize,
+    /// What it was last told.
+    open: LayerSet,
+    advice: LinkAdvice,
+    /// Of a link's first, for how many slots that has overflowed.
+    lossy_slots: u32,
 }
 
 #[derive(Default)]
 struct Consoles {
-    addresses: Vec<IpAddr>,
-    invitation: Option<SocketAddr>,
+    all: Vec<Console>,
+    statuses: usize,
 }
 
 impl Connections for Consoles {
-    fn tell(&mut self, _: SessionId, message: &ToConsole<'_>) {
-        match message {
-            Message::Own(Notice::HomeEdge(home)) => self.invitation = Some(*home),
+    fn tell(&mut self, session: SessionId, message: &ToConsole<'_>) {
+        let status = match message {
+            Message::Own(Notice::Offer(offer)) => &offer.channel_status,
+            Message::Own(Notice::ChannelStatus(status)) => status,
             Message::Own(Notice::Refused { reason, .. }) => {
                 panic!("a console was refused: {reason}")
             }
-            _ => {}
-        }
+            _ => return,
+        };
+        (self.all[session].open, self.all[session].advice) = (status.open(0), status.advice);
+        self.statuses += 1;
     }
 
     fn has_room(&mut self, _: SessionId) -> bool {
@@ -250,7 +354,7 @@ impl Connections for Consoles {
     fn expect_silence(&mut self, _: SessionId, _: Time) {}
 
     fn address(&self, session: SessionId) -> Option<SocketAddr> {
-        Some((self.addresses[session], 1).into())
+        Some((address(self.all[session].number), 1).into())
     }
 
     fn close(&mut self, _: SessionId) {}

@@ -24,6 +24,7 @@ pub use base::places::CONNECTIONS_PER_IDENTITY;
 pub use base::tuning::NEWCOMER_COST;
 pub use channels::channel_map::CHANNEL_PORT;
 pub use channels::heartbeat;
+pub use channels::link_worker::LinkWorker;
 pub use channels::shared::{Limits, SharedState};
 pub use channels::{ChannelOutput, ChannelSender, Transmitter, Unsent};
 pub use server::{Activity, Host, Server, ServerConfig};

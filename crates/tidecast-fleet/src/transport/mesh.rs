@@ -150,7 +150,7 @@ impl Mesh {
         }
     }
 
-    pub fn broadcast(&self, payload: Bytes) {
+    pub fn send_datagram(&self, to: Option<EdgeId>, payload: Bytes) {
         if payload.len() > MAX_DATAGRAM {
             return tracing::error!(
                 length = payload.len(),
@@ -159,7 +159,9 @@ impl Mesh {
             );
         }
         let datagram = self.clocks.stamp(payload);
-        self.peers.read().unwrap().values().for_each(|peer| peer.send_datagram(datagram.clone()));
+        let peers = self.peers.read().unwrap();
+        let chosen = peers.iter().filter(|(edge, _)| to.is_none_or(|to| to == **edge));
+        chosen.for_each(|(_, peer)| peer.send_datagram(datagram.clone()));
     }
 
     /// One request and its reply, on the control connection. It fails as soon as the edge is found to be down.

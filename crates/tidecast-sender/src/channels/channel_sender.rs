@@ -15,6 +15,7 @@ use super::election::{Change, Review};
 use super::fitness::{Fitness, Standing};
 use super::heartbeat::{self, Item};
 use super::lacking;
+use super::link_worker::{LinkWorker, Links};
 use super::peers::{Peer, Peers, SILENCE};
 use super::reach::{OwnReach, Reach};
 use super::regions::{Counts, Miss};
@@ -24,7 +25,7 @@ use super::transmitter::{Transmitter, Transmitters};
 use crate::base::blocks::Blocks;
 use crate::base::faults::Fault;
 use crate::base::moment::Moment;
-use crate::links::{ASKED_AT_ONCE, EdgeLoads, LinkReview};
+use crate::links::{ASKED_AT_ONCE, EdgeLoads};
 use tidecast_wire::ids::EdgeId;
 use tidecast_wire::time::Time;
 use tidecast_wire::title_id::TitleId;
@@ -50,7 +51,7 @@ pub struct ChannelSender {
     title_states: BTreeMap<TitleId, TitleState>,
     /// The title that each number in a heartbeat stands for, as of the last beat.
     numbered: BTreeMap<u32, TitleId>,
-    links: LinkReview,
+    links: Links,
     /// Counts the reviews in which a running channel had another sender.
     handovers: u64,
     /// Whether it has ever ranked the candidates. Until then it could name no sender to a console.
@@ -71,7 +72,7 @@ impl ChannelSender {
     pub fn new(me: EdgeId, sources: &[IpAddr], shared: Arc<SharedState>) -> (Self, Transmitter) {
         let mut channel_sender = Self {
             me,
-            links: LinkReview::new(me, shared.fleet_view().links.clone()),
+            links: Links::new(me, shared.fleet_view().links.clone()),
             shared,
             peers: Peers::new(me),
             transmitters: Transmitters::default(),
@@ -97,6 +98,11 @@ impl ChannelSender {
     pub fn add_transmitter(&mut self) -> Transmitter {
         let sources = self.sources.iter().map(|(source, _)| *source).collect();
         self.transmitters.add(sources, self.shared.stats.clone())
+    }
+
+    /// Leaves the links to a worker, which the caller must then run on another thread. There is only one.
+    pub fn take_link_worker(&mut self) -> Option<LinkWorker> {
+        self.links.worker.take()
     }
 
     /// Hands this edge's channels to their standbys, and has the session tables send consoles elsewhere.
@@ -166,7 +172,7 @@ impl ChannelSender {
                 );
             }
             Item::AlsoLacks { page, bits } => self.peers.also_lacking.hear(now, from, page, bits),
-            Item::Link(item) => self.links.hear(now, from, &item),
+            Item::Link(item) => self.links.hear(now, from, item),
             Item::Relay(item) => self.shared.stats.relays.hear(now, from, item),
             Item::Reach { source, reach } => {
                 self.hear_reach(now, source, reach);

@@ -16,6 +16,7 @@ mod emitter;
 mod fitness;
 pub mod heartbeat;
 mod lacking;
+pub mod link_worker;
 mod output;
 mod peers;
 pub(crate) mod reach;

@@ -334,7 +334,7 @@ impl Attachment {
             if copied_at == Some(hop.link) {
                 (part.link, part.title.lines_bps, part.member.held) = (from_edge, lines_bps, held);
             }
-            let mut state = self.table.state(hop.link);
+            let mut state = self.table.wake(hop.link);
             if depth == 0 {
                 // A copy from above does not share the fate of the link's own packets.
                 let is_copied = copied_at.is_some_and(|link| link != hop.link);

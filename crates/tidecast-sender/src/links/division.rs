@@ -11,7 +11,7 @@ use tidecast_wire::catalogue::{LayerIndex, MAX_CHANNELS};
 use tidecast_wire::layer_set::LayerSet;
 
 use super::extras::Room;
-use super::shortage::open_wanted;
+use super::shortage::{keep_open, open_wanted};
 use super::title_cost::Demand;
 use super::usage::{LinkUsage, TitleUsage};
 use crate::base::tuning::{CHANNEL_FILL, CONTROL_BPS, LINK_FILL, MINORITY_SHARE};
@@ -33,6 +33,8 @@ pub struct Supply {
     /// Whether it has no link below it. Only such a link closes layers below the highest that is
     /// open, since the gaps of two links on one path would add up.
     pub is_access: bool,
+    /// Whether titles are to keep the layers that they have, if those fit. That saves choosing afresh.
+    pub keeps_layers: bool,
 }
 
 /// How a link is divided.
@@ -69,9 +71,9 @@ pub fn divide(supply: Supply, usage: &LinkUsage, titles: &[Demand]) -> Division 
     let mut room = rate * CHANNEL_FILL - control - kept;
     let is_short = titles.iter().map(|it| it.cost.rate(it.wanted())).sum::<f64>() > room;
     if supply.has_multicast {
-        for (place, open) in
-            open_wanted(titles, supply.is_access, &mut room).into_iter().enumerate()
-        {
+        let as_before = supply.keeps_layers.then(|| keep_open(titles, &mut room)).flatten();
+        let chosen = as_before.unwrap_or_else(|| open_wanted(titles, supply.is_access, &mut room));
+        for (place, open) in chosen.into_iter().enumerate() {
             (openings[place][0], gaps[place]) =
                 (open.height(), LayerSet::first(open.height()).without(open));
         }
@@ -191,7 +193,7 @@ mod tests {
         let supply = Supply {
             rate_bps: (lines * LINE as f64) as u64,
             has_multicast: true,
-            is_access: false,
+            ..Supply::default()
         };
         divide(supply, &usage, &Vec::from_iter(titles.iter().map(demand)))
     }

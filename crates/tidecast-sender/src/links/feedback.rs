@@ -1,8 +1,10 @@
-//! Keeps what crowded links cost an edge in packets within a budget, however many they are.
+//! Keeps what full links cost an edge within a budget, however many they are.
 
 use std::time::Duration;
 
 use tidecast_wire::crowding::{CALM_BEAT, SLOT};
+
+use crate::base::tuning::{BUSY_REVIEW, IDLE_REVIEW};
 
 /// The packets a second, sent and received, that samples may take, and that word of cuts may. Together
 /// they take about a core.
@@ -14,9 +16,14 @@ const CUT_PACKETS: f64 = 4.0;
 /// The fewest slots between a witness's samples of trouble that lasts.
 const QUICKEST_BEAT: u8 = 2;
 
-/// An edge's own consoles on the links that it watches, and how many of those are witnesses.
+/// The busy links that an edge reviews in a second, and those of them whose layers it chooses afresh.
+const REVIEWS: (f64, f64) = (8000.0, 1500.0);
+
+/// What an edge has to follow.
 #[derive(Clone, Copy, Default)]
-pub(super) struct Watched {
+pub(super) struct Workload {
+    pub busy_links: u32,
+    /// Its own consoles on the links that it watches, and how many of those are witnesses.
     pub consoles: u32,
     pub witnesses: u32,
 }
@@ -28,21 +35,33 @@ pub(super) struct Pace {
     pub beat: u8,
     /// The least time for which an estimate holds.
     pub hold: Duration,
+    /// The time between a busy link's reviews, and for which it keeps its choice of layers unless that no longer fits.
+    pub review: Duration,
+    pub keep: Duration,
 }
 
 impl Default for Pace {
     fn default() -> Self {
-        Watched::default().pace()
+        Workload::default().pace()
     }
 }
 
-impl Watched {
+impl Workload {
+    pub fn add(&mut self, other: Self) {
+        self.busy_links += other.busy_links;
+        self.consoles += other.consoles;
+        self.witnesses += other.witnesses;
+    }
+
     pub fn pace(self) -> Pace {
         let seconds = f64::from(self.witnesses) * SAMPLE_PACKETS / BUDGET.0;
         let slots = (seconds / SLOT.as_secs_f64()).ceil().min(CALM_BEAT.into()) as u8;
         Pace {
             beat: slots.max(QUICKEST_BEAT).next_power_of_two(),
             hold: Duration::from_secs_f64(f64::from(self.consoles) * CUT_PACKETS / BUDGET.1),
+            review: Duration::from_secs_f64(f64::from(self.busy_links) / REVIEWS.0)
+                .clamp(BUSY_REVIEW, IDLE_REVIEW),
+            keep: Duration::from_secs_f64(f64::from(self.busy_links) / REVIEWS.1),
         }
     }
 }
@@ -55,7 +74,8 @@ mod tests {
     fn an_edge_of_sixteen_keeps_to_its_budget_with_a_hundred_thousand_links_all_full() {
         for links in [1, 100, 1000, 100_000 / 16] {
             let (consoles, witnesses) = (50 * links, 10 * links);
-            let Pace { beat, hold } = Watched { consoles, witnesses }.pace();
+            let Pace { beat, hold, .. } =
+                Workload { busy_links: links, consoles, witnesses }.pace();
             let samples = f64::from(witnesses) / (SLOT * beat.into()).as_secs_f64();
             let cuts = f64::from(consoles) / hold.as_secs_f64();
             let packets = SAMPLE_PACKETS * samples + CUT_PACKETS * cuts;

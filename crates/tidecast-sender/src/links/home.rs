@@ -33,10 +33,11 @@ pub(crate) struct EdgeLoads {
 }
 
 /// For each link, the hash of its name and its share of all the access links' rate.
-pub(crate) struct Homes(Vec<(u64, f64)>);
+pub struct Homes(Vec<(u64, f64)>);
 
 impl Homes {
-    pub(super) fn new(map: &NetworkMap) -> Self {
+    /// For the links of this map.
+    pub fn new(map: &NetworkMap) -> Self {
         let all_bps: f64 = map.access_links().map(|link| map.path_rate_bps(link) as f64).sum();
         let link = |index| {
             let name = map.link(index).name.as_str();
@@ -46,11 +47,7 @@ impl Homes {
     }
 
     /// The first of a link's homes among these edges.
-    pub(super) fn first(
-        &self,
-        link: LinkIndex,
-        edges: impl Iterator<Item = EdgeId>,
-    ) -> Option<EdgeId> {
+    pub fn first(&self, link: LinkIndex, edges: impl Iterator<Item = EdgeId>) -> Option<EdgeId> {
         edges.min_by_key(|edge| self.rank(link, *edge))
     }
 

@@ -1,9 +1,11 @@
 //! One link as one edge sees it: its own consoles, the other edges', and what they may all have.
 
 mod crowding;
+mod telling;
 
 use std::collections::BTreeMap;
 use std::mem;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -13,6 +15,8 @@ use tidecast_wire::pacer::{Pacer, time_to_send};
 use tidecast_wire::reception::Obstacle;
 use tidecast_wire::time::Time;
 
+use self::telling::Telling;
+pub(super) use self::telling::Word;
 use super::branch::{Branch, Branches};
 use super::claims::{Claims, Member};
 use super::congestion::Congestion;
@@ -29,8 +33,8 @@ use super::slow_start::SlowStart;
 use super::status::LinkStatus;
 use super::title_cost::{CostKey, Demand, TitleCost};
 use super::usage::{LinkUsage, TitleUsage};
-use super::witnesses::{Samples, Testimony};
-use crate::base::tuning::{BURST, BUSY_REVIEW, EVEN_SHARE, HOLD, IDLE_REVIEW, MINORITY_SHARE};
+use super::witnesses::Samples;
+use crate::base::tuning::{BURST, EVEN_SHARE, HOLD, IDLE_REVIEW, MINORITY_SHARE};
 use crate::census::Crowd;
 
 /// What an edge sends for a handshake, its test of the packet size, an offer and the first keys.
@@ -42,7 +46,7 @@ const ORPHANED: Duration = Duration::from_secs(9);
 pub(super) struct LinkState {
     supply: Supply,
     slowest_line_bps: u64,
-    /// This edge's consoles, the other edges', and their sum as of the last division.
+    /// This edge's consoles, the other edges' with when each word ends, and their sum as of the last division.
     own: LinkUsage,
     others: BTreeMap<EdgeId, (Time, LinkUsage)>,
     total: LinkUsage,
@@ -54,8 +58,12 @@ pub(super) struct LinkState {
     /// The room for all the edges' unicast, and the queue for this edge's part of it.
     unicast_bps: u64,
     pub queue: UnicastQueue,
-    /// This edge's demand as it told the others at its last two reviews.
+    /// This edge's demand as it told the others in its last two words.
     told_bps: [u64; 2],
+    telling: Telling,
+    /// When it last told all the edges of its consoles here.
+    pub introduced: Option<Time>,
+    choice: Choice,
     handshakes: Pacer,
     pub jam: Jam,
     room: Room,
@@ -86,14 +94,19 @@ pub(super) struct Part {
     pub branch: Branch,
 }
 
-/// What an edge tells the others of a link.
-pub(super) struct Word {
-    pub usage: LinkUsage,
-    /// The estimate that it goes by, with its age.
-    pub room: Option<(Estimate, Duration)>,
-    /// Each title's consoles, by its number.
-    pub titles: Vec<(u32, (TitleUsage, Claims))>,
-    pub samples: Vec<Testimony>,
+/// What came of a look at a link.
+#[derive(PartialEq)]
+pub(super) enum Reviewed {
+    NotDue,
+    Divided,
+}
+
+/// What a link's layers were last chosen afresh for.
+#[derive(Clone, Copy, Default)]
+struct Choice {
+    made: Time,
+    rate_bps: u64,
+    titles: usize,
 }
 
 impl LinkState {
@@ -123,23 +136,29 @@ impl LinkState {
 
     pub fn hear_link(
         &mut self,
-        now: Time,
+        until_next: Range<Time>,
         from: EdgeId,
         usage: LinkUsage,
         estimate: Option<(Estimate, Duration)>,
     ) {
-        self.others.insert(from, (now, usage));
+        let now = until_next.start;
+        // A word outlasts two that are lost.
+        let ends = now + (until_next.end - now) * 7 / 2;
+        if self.others.insert(from, (ends, usage)).is_none() {
+            self.telling.note_stranger();
+        }
         estimate.into_iter().for_each(|estimate| self.room.hear(now, estimate));
     }
 
     pub fn hear_title(
         &mut self,
-        now: Time,
+        until_next: Range<Time>,
         from: EdgeId,
         cost: &Arc<TitleCost>,
         word: (TitleUsage, Claims),
     ) {
-        self.title(cost).others.insert(from, (now, word));
+        let Range { start: now, end } = until_next;
+        self.title(cost).others.insert(from, (now + ORPHANED.max((end - now) * 7 / 2), word));
     }
 
     pub fn count(&mut self, cost: &Arc<TitleCost>, part: &Part) {
@@ -241,24 +260,35 @@ impl LinkState {
         self.titles.iter().map(|((number, _), title)| (*number, title.demand().usage.by_unicast))
     }
 
-    /// Whether another edge has consoles below it too.
-    pub fn is_shared(&self) -> bool {
-        !self.others.is_empty()
+    pub fn has_consoles(&self) -> bool {
+        self.own.consoles > 0
     }
 
-    /// Divides the link afresh if that is due. Returns what to tell the other edges, if this one has
-    /// or had consoles here.
-    pub fn review(&mut self, now: Time, may_forget: bool, is_urgent: bool) -> Option<Word> {
-        let (then, consoles_then) = self.reviewed;
-        let is_busy = self.own.consoles > consoles_then + consoles_then / 4
+    /// Whether reviews would find nothing to do until a console comes, or another edge speaks of it.
+    pub fn is_dormant(&self, now: Time) -> bool {
+        let is_unused = self.titles.is_empty() && self.others.is_empty() && self.reviewed.1 == 0;
+        is_unused
+            && !self.owes_word()
+            && self.presumed_edges.is_none()
+            && !self.room.is_crowded(now)
+    }
+
+    pub fn is_busy(&self) -> bool {
+        let consoles_then = self.reviewed.1;
+        self.own.consoles > consoles_then + consoles_then / 4
             || self.own.deaf > 0
             || self.is_recovering()
-            || self.room.is_crowded(now)
+            || self.outlook.is_crowded
             || self.own.demand_bps > self.queue.rate_bps()
-            || self.multicast_bps.saturating_add(self.total.demand_bps) > self.supply.rate_bps / 2;
-        if now - then < if is_busy { BUSY_REVIEW } else { IDLE_REVIEW } && !is_urgent || now == then
-        {
-            return None;
+            || self.multicast_bps.saturating_add(self.total.demand_bps) > self.supply.rate_bps / 2
+    }
+
+    /// Divides the link afresh, if that is due and this edge has or had consoles here.
+    pub fn review(&mut self, now: Time, may_forget: bool, is_urgent: bool) -> Reviewed {
+        let (then, consoles_then) = self.reviewed;
+        let interval = if self.is_busy() { self.pace.review } else { IDLE_REVIEW };
+        if now - then < interval && !is_urgent || now <= then {
+            return Reviewed::NotDue;
         }
         self.reviewed = (now, self.own.consoles);
         self.presumed_edges.take_if(|(_, until)| now >= *until);
@@ -266,24 +296,13 @@ impl LinkState {
             self.forget(now);
         }
         if self.own.consoles == 0 && consoles_then == 0 {
-            return None;
+            return Reviewed::NotDue;
         }
         self.own.unicast_bps = self.queue.take_rate_bps(now, now - then);
-        self.told_bps = [self.own.demand_bps, self.told_bps[0]];
         self.follow_jam(now - then);
         self.divide(now);
-        let titles = self.titles.iter_mut().filter_map(|((number, _), title)| {
-            let has_consoles = title.has_consoles();
-            let was_told = mem::replace(&mut title.is_told, has_consoles);
-            (was_told || title.is_told).then(|| (*number, title.own()))
-        });
-        let titles = titles.collect();
-        Some(Word {
-            usage: self.own,
-            room: self.room.told(now),
-            titles,
-            samples: self.tell_samples(),
-        })
+        self.telling.note_review(is_urgent || self.own.consoles == 0);
+        Reviewed::Divided
     }
 
     /// How the link fares, unless this edge has never had a console below it.
@@ -355,7 +374,14 @@ impl LinkState {
         self.titles.values_mut().zip(&titles).for_each(|(it, all)| it.note_held(now, &all.claims));
         let rate_bps = self.room.bps(now);
         self.room_bps = self.room.is_cut(now).then_some(rate_bps);
-        let division = divide(Supply { rate_bps, ..self.supply }, &self.total, &titles);
+        let Choice { made, rate_bps: chosen_for, titles: count } = self.choice;
+        let keeps_layers =
+            now - made < self.pace.keep && (chosen_for, count) == (rate_bps, titles.len());
+        if !keeps_layers {
+            self.choice = Choice { made: now, rate_bps, titles: titles.len() };
+        }
+        let division =
+            divide(Supply { rate_bps, keeps_layers, ..self.supply }, &self.total, &titles);
         (self.multicast_bps, self.unicast_bps) = (division.multicast_bps, division.unicast_bps);
         self.follow_division(now, &division);
         self.has_news |= signs != self.signs();
@@ -404,11 +430,9 @@ impl LinkState {
     }
 
     fn forget(&mut self, now: Time) {
-        // What another edge said outlasts two lost reviews.
-        let is_fresh = |heard: &Time| now - *heard < IDLE_REVIEW * 7 / 2;
-        self.others.retain(|_, (heard, _)| is_fresh(heard));
+        self.others.retain(|_, (ends, _)| now < *ends);
         self.titles.retain(|_, title| {
-            title.others.retain(|_, (heard, _)| now - *heard < ORPHANED);
+            title.others.retain(|_, (ends, _)| now < *ends);
             title.has_consoles() || title.is_told || !title.others.is_empty()
         });
     }

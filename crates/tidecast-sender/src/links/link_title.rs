@@ -26,7 +26,7 @@ pub(super) struct LinkTitle {
     wanted: Tally,
     flowing: [Tally; MAX_CHANNELS],
     crowd: u32,
-    by_unicast: u32,
+    pub by_unicast: u32,
     lines_bps: u64,
     claims: Claims,
     /// How many hold each layer of each channel.
@@ -35,6 +35,7 @@ pub(super) struct LinkTitle {
     recent: Vec<Spell>,
     /// Whether other edges were last told of any.
     pub is_told: bool,
+    /// Each with when it ends.
     pub others: BTreeMap<EdgeId, (Time, (TitleUsage, Claims))>,
     /// What is open, and the gaps in that. It is set while this edge has consoles of the title.
     pub opening: Option<(Opening, LayerSet)>,

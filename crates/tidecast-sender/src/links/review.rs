@@ -7,77 +7,43 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use minicbor::{Decode, Encode};
 use tidecast_wire::catalogue::{Catalogue, Stack, Title};
-use tidecast_wire::crowding::Sample;
 use tidecast_wire::ids::EdgeId;
 use tidecast_wire::network_map::LinkIndex;
 use tidecast_wire::time::Time;
 
 use super::branch::Branch;
-use super::claims::Claims;
-use super::feedback::{Pace, Watched};
-use super::link_state::Word;
-use super::room::Estimate;
+use super::feedback::{Pace, Workload};
+use super::item::LinkItem;
+use super::link_state::{LinkState, Reviewed, Word};
+use super::post::{Audience, BUSY_TELLINGS, Letters, Post};
 use super::table::{ADDED_IPV6, LinkTable};
 use super::title_cost::TitleCost;
-use super::usage::{LinkUsage, TitleUsage};
 use super::witnesses::Testimony;
 use crate::base::moment::Moment;
+use crate::base::tuning::IDLE_REVIEW;
 
-/// The most links that an edge speaks of in one round of heartbeats, so that they can't crowd out
-/// the fleet's own items. The rest wait for the next round.
-const LINKS_AT_ONCE: usize = 500;
-
-/// What an edge tells the others of its consoles below a link.
-#[derive(Clone, Debug, Default, PartialEq, Encode, Decode)]
-#[cbor(map)]
-pub struct LinkItem {
-    /// The digest of the map that the link is in.
-    #[n(0)]
-    map: u32,
-    #[n(1)]
-    link: LinkIndex,
-    /// What they all ask of it.
-    #[n(2)]
-    usage: Option<LinkUsage>,
-    /// What those of one title ask. Bit 31 of its number is set for the added IPv6 stack.
-    #[n(3)]
-    title: Option<(u32, TitleUsage)>,
-    // Version 0.6 sends a field 4.
-    /// With `usage`, the estimate that it goes by, with its age.
-    #[n(5)]
-    room: Option<(Estimate, Duration)>,
-    /// With `title`, how much those consoles need more.
-    #[n(6)]
-    claims: Option<Claims>,
-    /// A witness's bit, its title's number, and its sample.
-    #[n(7)]
-    sample: Option<(u8, u32, Sample)>,
-}
-
-impl LinkItem {
-    /// Whether it counts any console or demand.
-    pub fn is_in_use(&self) -> bool {
-        self.usage.is_some_and(|usage| usage != LinkUsage::default())
-            || self.title.is_some_and(|(_, usage)| usage != TitleUsage::default())
-    }
-}
+/// An edge tells all the others of a link about this often, in case one missed that it has consoles there.
+const REINTRODUCTION: Duration = Duration::from_secs(30);
 
 pub(crate) struct LinkReview {
     me: EdgeId,
     table: Arc<LinkTable>,
-    /// The link at which the next round starts.
-    next: LinkIndex,
     /// The title that each number in a heartbeat stands for, as of the last run.
     titles: BTreeMap<u32, Arc<Title>>,
     pace: Pace,
+    /// When that was last worked out.
+    paced: Time,
+    post: Post,
+    /// The link at which the next run starts, so that none is always the last to be told of.
+    next: LinkIndex,
 }
 
 impl LinkReview {
     /// Starts on `table`, until the log has a map.
     pub fn new(me: EdgeId, table: Arc<LinkTable>) -> Self {
-        Self { me, table, next: 0, titles: BTreeMap::new(), pace: Pace::default() }
+        let (titles, pace, paced, post, next) = Default::default();
+        Self { me, table, titles, pace, paced, post, next }
     }
 
     pub fn table(&self) -> Arc<LinkTable> {
@@ -85,79 +51,133 @@ impl LinkReview {
     }
 
     /// Takes in another edge's item. One about another map is ignored: the log will soon agree.
-    pub fn hear(&mut self, now: Time, from: EdgeId, item: &LinkItem) {
+    pub fn hear(&mut self, now: Time, from: EdgeId, item: LinkItem) {
         if item.map != self.table.map.digest() || !self.table.has(item.link) {
             return;
         }
+        let next_due = now + item.gap_ms.map_or(IDLE_REVIEW, |it| Duration::from_millis(it.into()));
+        let number = item.title.map(|it| it.0).or(item.sample.as_ref().map(|it| it.1));
+        let cost = number.and_then(|number| self.cost_of(number));
+        let mut state = self.table.wake(item.link);
         if let Some(usage) = item.usage {
-            self.table.state(item.link).hear_link(now, from, usage, item.room);
+            state.hear_link(now..next_due, from, usage, item.room);
         }
-        if let Some((number, usage)) = item.title
-            && let Some(cost) = self.cost_of(number)
-        {
-            let claims = item.claims.clone().unwrap_or_default();
-            self.table.state(item.link).hear_title(now, from, &cost, (usage, claims));
+        if let Some(((_, usage), cost)) = item.title.zip(cost.as_ref()) {
+            state.hear_title(now..next_due, from, cost, (usage, item.claims.unwrap_or_default()));
         }
-        if let Some((branch, number, sample)) = &item.sample
-            && let Some(title) = self.cost_of(*number)
-        {
-            let testimony = Testimony { branch: Branch(*branch), title, sample: sample.clone() };
-            self.table.state(item.link).hear_sample(now, testimony, false);
+        if let Some(((branch, _, sample), title)) = item.sample.zip(cost) {
+            state.hear_sample(now, Testimony { branch: Branch(branch), title, sample }, false);
         }
     }
 
-    /// Reviews the links that are due, and returns items for those that other edges need to know of.
+    /// Reviews the links that are due, and returns what other edges need to know of them.
     /// An edge that is not `in_touch` can't tell what has become of the others, so it forgets none.
-    pub fn run(
-        &mut self,
-        Moment { now, catalogue, .. }: Moment<'_>,
-        in_touch: bool,
-    ) -> Vec<LinkItem> {
+    pub fn run(&mut self, Moment { now, catalogue, .. }: Moment<'_>, in_touch: bool) -> Letters {
         self.follow(now, catalogue);
-        let Self { table, me, next, pace, .. } = self;
-        let (map, end) = (table.map.digest(), table.map.indices().end);
-        let (mut items, mut told, mut watched) = (Vec::new(), 0, Watched::default());
-        for link in (*next..end).chain(0..end.min(*next)) {
-            if told == LINKS_AT_ONCE {
-                *next = link;
-                break;
-            }
-            let _span = tracing::debug_span!("review", edge = me.0, link).entered();
-            let has_read = read_samples(table, link, now);
+        let (table, mut workload, mut put_off) = (self.table.clone(), Workload::default(), None);
+        let (is_planning, end) = (now - self.paced >= IDLE_REVIEW, table.map.indices().end);
+        self.post.begin(now);
+        for link in (self.next..end).chain(0..end.min(self.next)).filter(|it| table.is_awake(*it)) {
+            let _span = tracing::debug_span!("review", edge = self.me.0, link).entered();
             let mut state = table.state(link);
-            state.pace = *pace;
-            let word = state.review(now, in_touch, has_read);
-            watched.consoles += state.watched().consoles;
-            watched.witnesses += state.watched().witnesses;
+            let has_samples = state.has_new_samples();
+            if has_samples {
+                drop(state);
+                read_samples(&table, link, now);
+                state = table.state(link);
+            }
+            state.pace = self.pace;
+            let reviewed = state.review(now, in_touch, has_samples);
             if state.take_news() {
                 table.note_news(link);
             }
-            let Some(Word { usage, room, titles, samples }) = word else { continue };
-            tracing::debug!(?now, status = ?state.status(&table.map.link(link).name, &Default::default(), None), "reviewed a link");
-            let edges = catalogue.edges.keys().copied();
-            // A relay may report to any edge, and is told by that which titles are in demand.
-            let has_demand =
-                catalogue.network.iter().any(|map| map.relays_at(link).next().is_some())
-                    && titles.iter().any(|(_, (title, _))| title.by_unicast > 0);
-            if has_demand || state.is_shared() || table.homes.first(link, edges) != Some(*me) {
-                told += 1;
-                let about = || LinkItem { map, link, ..LinkItem::default() };
-                items.push(LinkItem { usage: Some(usage), room, ..about() });
-                let item = |(number, (usage, claims))| LinkItem {
-                    title: Some((number, usage)),
-                    claims: Some(claims),
-                    ..about()
-                };
-                items.extend(titles.into_iter().map(item));
-                items.extend(samples.into_iter().map(|it| LinkItem {
-                    sample: Some((it.branch.0, it.title.key.0, it.sample)),
-                    ..about()
-                }));
+            if reviewed == Reviewed::Divided {
+                tracing::debug!(?now, status = ?state.status(&table.map.link(link).name, &Default::default(), None), "reviewed a link");
+            }
+            if state.owes_word() && !self.tell(now, (link, &mut state), catalogue) {
+                put_off.get_or_insert(link);
+            }
+            if is_planning && state.has_consoles() {
+                workload.add(state.workload());
+                let tellings = if state.is_busy() { BUSY_TELLINGS } else { 1 };
+                let items = tellings as usize * state.items();
+                self.audience(link, &state, catalogue).inspect(|it| self.post.plan(it, items));
+            }
+            if state.is_dormant(now) {
+                table.put_to_sleep(link, state);
             }
         }
-        *pace = watched.pace();
-        table.drop_unused_costs();
-        items
+        self.next = put_off.unwrap_or(0);
+        if is_planning {
+            (self.pace, self.paced) = (workload.pace(), now);
+            self.post.end_round();
+            table.drop_unused_costs();
+        }
+        std::mem::take(&mut self.post.letters)
+    }
+
+    /// Tells of a link if that is due. Returns false if it had no room to.
+    fn tell(
+        &mut self,
+        now: Time,
+        (link, state): (LinkIndex, &mut LinkState),
+        catalogue: &Catalogue,
+    ) -> bool {
+        let gap = self.post.gap / if state.is_busy() { BUSY_TELLINGS } else { 1 };
+        let Some(mut audience) = self.audience(link, state, catalogue) else {
+            state.pass_over_word();
+            return true;
+        };
+        if !state.is_word_due(now, gap) {
+            return true;
+        }
+        let is_forgotten = state.introduced.is_none_or(|at| now - at > REINTRODUCTION);
+        if state.introduced.is_none()
+            || (is_forgotten || gap < IDLE_REVIEW / 10) && self.post.spare(state.items())
+        {
+            audience = Audience::All;
+        }
+        if !self.post.has_room(&audience) {
+            return false;
+        }
+        if matches!(audience, Audience::All) {
+            state.introduced = Some(now);
+        }
+        let Word { usage, room, titles, samples } = state.word(now);
+        let gap_ms = (self.post.gap > IDLE_REVIEW / 2)
+            .then(|| (self.post.gap + IDLE_REVIEW).as_millis().try_into().unwrap_or(u16::MAX));
+        let about = LinkItem { map: self.table.map.digest(), link, ..LinkItem::default() };
+        let mut items = vec![LinkItem { usage: Some(usage), room, gap_ms, ..about.clone() }];
+        items.extend(titles.into_iter().map(|(number, (usage, claims))| LinkItem {
+            title: Some((number, usage)),
+            claims: Some(claims),
+            gap_ms,
+            ..about.clone()
+        }));
+        items.extend(samples.into_iter().map(|Testimony { branch, title, sample }| LinkItem {
+            sample: Some((branch.0, title.key.0, sample)),
+            ..about.clone()
+        }));
+        self.post.send(&audience, &items);
+        true
+    }
+
+    /// The edges that need to hear of a link, if any do.
+    fn audience(
+        &self,
+        link: LinkIndex,
+        state: &LinkState,
+        catalogue: &Catalogue,
+    ) -> Option<Audience> {
+        // A relay may report to any edge, and is told by that which titles are in demand.
+        let has_relays = catalogue.network.iter().any(|map| map.relays_at(link).next().is_some());
+        if has_relays && state.has_own_unicast_takers() {
+            return Some(Audience::All);
+        }
+        let home = self.table.homes.first(link, catalogue.edges.keys().copied());
+        let mut edges = Vec::from_iter(state.other_edges());
+        edges.extend(home.filter(|home| *home != self.me && !edges.contains(home)));
+        (!edges.is_empty()).then_some(Audience::Only(edges))
     }
 
     fn cost_of(&self, number: u32) -> Option<Arc<TitleCost>> {
@@ -181,11 +201,8 @@ impl LinkReview {
     }
 }
 
-/// Reads a link's new samples, and passes what they have in common to its parent. Returns whether it had any.
-fn read_samples(table: &LinkTable, link: LinkIndex, now: Time) -> bool {
-    if !table.state(link).has_new_samples() {
-        return false;
-    }
+/// Reads a link's new samples, and passes what they have in common to its parent.
+fn read_samples(table: &LinkTable, link: LinkIndex, now: Time) {
     let above = table.map.path(link).skip(1).filter_map(|it| table.state(it).part(now));
     let lost_above = above.map(|it| it.loss).fold(0.0, f64::max);
     let common = table.state(link).read_samples(now, lost_above);
@@ -196,5 +213,4 @@ fn read_samples(table: &LinkTable, link: LinkIndex, now: Time) -> bool {
             table.state(parent).hear_sample(now, Testimony { branch, ..testimony }, true);
         }
     }
-    true
 }

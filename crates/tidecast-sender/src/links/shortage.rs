@@ -55,6 +55,19 @@ pub(super) fn open_wanted(
     chosen.iter().map(|choice| choice.layers).collect()
 }
 
+/// The layers that are open now, if those fit, and the wanted ones don't. It takes their cost from `room`.
+pub(super) fn keep_open(titles: &[Demand], room: &mut f64) -> Option<Vec<LayerSet>> {
+    let cost = |layers: fn(&Demand) -> LayerSet| {
+        titles.iter().map(|it| it.charge(layers(it))).sum::<f64>()
+    };
+    let open = |it: &Demand| it.claims.open & it.wanted();
+    let is_kept = cost(open) <= *room && cost(Demand::wanted) > *room;
+    (is_kept && titles.iter().all(|it| !open(it).is_empty())).then(|| {
+        *room -= cost(open);
+        titles.iter().map(open).collect()
+    })
+}
+
 /// The choice within `room` that gains most over `held` for each bit, and that gain.
 fn best_step(choices: &[Choice], held: &Choice, room: f64) -> Option<(f64, Choice)> {
     let better =

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
-use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
 
 use tidecast_wire::catalogue::{Stack, Title};
@@ -39,6 +39,8 @@ pub(crate) struct LinkTable {
     /// How often each link has had [news](LinkState::take_news). Every console is looked at twice a
     /// second, and this spares it the locks, which for the upper links all threads would contend for.
     versions: Vec<AtomicU32>,
+    /// Which links have anything to review. An edge has consoles below few of a large map's.
+    awake: Vec<AtomicBool>,
     costs: Mutex<BTreeMap<CostKey, Arc<TitleCost>>>,
 }
 
@@ -88,6 +90,7 @@ impl LinkTable {
                 rate_bps: map.link(index).rate_bps,
                 has_multicast: map.gets_channels(index),
                 is_access: !parents.contains(&index),
+                keeps_layers: false,
             };
             Mutex::new(LinkState::new(
                 supply,
@@ -102,6 +105,7 @@ impl LinkTable {
             witness_branches: Branch::of_witnesses(&map),
             states: states.collect(),
             versions,
+            awake: map.indices().map(|_| AtomicBool::new(false)).collect(),
             costs: Mutex::default(),
             map,
         }
@@ -111,13 +115,21 @@ impl LinkTable {
     pub fn succeeded_by(&self, now: Time, map: Arc<NetworkMap>) -> Self {
         let by_name =
             BTreeMap::from_iter(self.map.indices().map(|it| (&self.map.link(it).name, it)));
-        let most_edges = self.map.indices().map(|it| self.state(it).edges()).fold(1.0, f64::max);
+        let most_edges = self
+            .map
+            .indices()
+            .filter(|it| self.is_awake(*it))
+            .map(|it| self.state(it).edges())
+            .fold(1.0, f64::max);
         let table = Self::new(map);
         table.placement.follow(&self.placement.feed());
         for index in table.map.indices() {
             match by_name.get(&table.map.link(index).name) {
-                Some(old) => table.state(index).take_over(now, &self.state(*old)),
-                None => table.state(index).presume_edges(now, most_edges),
+                Some(old) if self.is_awake(*old) => {
+                    table.wake(index).take_over(now, &self.state(*old))
+                }
+                Some(_) => {}
+                None => table.wake(index).presume_edges(now, most_edges),
             }
         }
         table
@@ -184,6 +196,24 @@ impl LinkTable {
 
     pub(super) fn state(&self, index: LinkIndex) -> MutexGuard<'_, LinkState> {
         lock(&self.states[index as usize])
+    }
+
+    /// The same, for a change that a review must see.
+    pub(super) fn wake(&self, index: LinkIndex) -> MutexGuard<'_, LinkState> {
+        let state = self.state(index);
+        if !self.is_awake(index) {
+            self.awake[index as usize].store(true, Relaxed);
+        }
+        state
+    }
+
+    /// It takes the link's lock, so that no change can come between.
+    pub(super) fn put_to_sleep(&self, index: LinkIndex, _state: MutexGuard<'_, LinkState>) {
+        self.awake[index as usize].store(false, Relaxed);
+    }
+
+    pub(super) fn is_awake(&self, index: LinkIndex) -> bool {
+        self.awake[index as usize].load(Relaxed)
     }
 
     pub(super) fn version(&self, index: LinkIndex) -> u32 {

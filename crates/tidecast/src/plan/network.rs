@@ -222,8 +222,11 @@ impl Network {
             ..LinkUsage::default()
         };
         let titles = [Demand { cost: self.cost.clone(), usage: title, claims: Claims::default() }];
-        let supply =
-            Supply { rate_bps: link.rate_bps, has_multicast: link.has_multicast, is_access: false };
+        let supply = Supply {
+            rate_bps: link.rate_bps,
+            has_multicast: link.has_multicast,
+            ..Supply::default()
+        };
         let ports_bps = if is_root { release.ports_bps } else { f64::INFINITY };
         let mut division = divide(supply, &usage, &titles);
         if division.multicast_bps as f64 >= PORT_FILL * ports_bps {

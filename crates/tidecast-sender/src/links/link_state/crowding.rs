@@ -11,7 +11,7 @@ use crate::links::claims::rate;
 use crate::links::common_loss::{FEWEST_WITNESSES, Jury, read};
 use crate::links::congestion::{LinkPart, SlotReading, Verdict};
 use crate::links::division::Division;
-use crate::links::feedback::Watched;
+use crate::links::feedback::Workload;
 use crate::links::link_title::LinkTitle;
 use crate::links::outlook::Outlook;
 use crate::links::room::Overflow;
@@ -51,13 +51,15 @@ impl LinkState {
         self.titles.values().filter_map(LinkTitle::fastest_line).max().map(rate)
     }
 
-    /// What following it closely costs this edge. Consoles count at their access links.
-    pub fn watched(&self) -> Watched {
-        let witnesses = self.witnesses.bits().count_ones();
-        let watched = Watched { consoles: self.own.consoles, witnesses };
-        Some(watched)
-            .filter(|_| self.supply.is_access && self.outlook.beat.is_some())
-            .unwrap_or_default()
+    /// What following it costs this edge. Consoles count at their access links.
+    pub fn workload(&self) -> Workload {
+        let is_watched = self.supply.is_access && self.outlook.beat.is_some();
+        let count = |it: u32| if is_watched { it } else { 0 };
+        Workload {
+            busy_links: self.is_busy().into(),
+            consoles: count(self.own.consoles),
+            witnesses: count(self.witnesses.bits().count_ones()),
+        }
     }
 
     /// Reads the new samples, where the links above lose the share `lost_above`. Returns what its

@@ -1,0 +1,86 @@
+//! What the other edges are told of a link, and when.
+
+use std::time::Duration;
+
+use tidecast_wire::ids::EdgeId;
+use tidecast_wire::time::Time;
+
+use super::LinkState;
+use crate::links::claims::Claims;
+use crate::links::room::Estimate;
+use crate::links::usage::{LinkUsage, TitleUsage};
+use crate::links::witnesses::Testimony;
+
+/// What an edge tells the others of a link.
+pub(crate) struct Word {
+    pub usage: LinkUsage,
+    /// The estimate that it goes by, with its age.
+    pub room: Option<(Estimate, Duration)>,
+    /// Each title's consoles, by its number.
+    pub titles: Vec<(u32, (TitleUsage, Claims))>,
+    pub samples: Vec<Testimony>,
+}
+
+#[derive(Default)]
+pub(super) struct Telling {
+    told: Time,
+    /// Whether the link has been divided since, and whether the next word should not wait.
+    is_owed: bool,
+    is_urgent: bool,
+}
+
+impl Telling {
+    pub fn note_review(&mut self, is_urgent: bool) {
+        (self.is_owed, self.is_urgent) = (true, self.is_urgent || is_urgent);
+    }
+
+    /// An edge has spoken of the link that may know nothing of this one's consoles.
+    pub fn note_stranger(&mut self) {
+        self.is_urgent = true;
+    }
+}
+
+impl LinkState {
+    pub fn owes_word(&self) -> bool {
+        self.telling.is_owed
+    }
+
+    /// Whether to tell of it now, where words that can wait are this far apart.
+    pub fn is_word_due(&self, now: Time, gap: Duration) -> bool {
+        self.telling.is_urgent || now - self.telling.told >= gap
+    }
+
+    /// The other edges that have spoken of it.
+    pub fn other_edges(&self) -> impl Iterator<Item = EdgeId> {
+        self.others.keys().copied()
+    }
+
+    /// Whether some of this edge's consoles below it get most of their bytes from an edge or a relay.
+    pub fn has_own_unicast_takers(&self) -> bool {
+        self.titles.values().any(|it| it.by_unicast > 0)
+    }
+
+    /// How many items a word takes, but for its samples.
+    pub fn items(&self) -> usize {
+        1 + self.titles.values().filter(|it| it.has_consoles()).count()
+    }
+
+    pub fn word(&mut self, now: Time) -> Word {
+        let is_news = |it: &&super::LinkTitle| it.is_told || it.has_consoles();
+        let titles = self.titles.values().filter(is_news).map(|it| (it.cost.key.0, it.own()));
+        let (titles, samples) = (titles.collect(), self.tell_samples());
+        self.pass_over_word();
+        self.telling.told = now;
+        if !self.has_consoles() {
+            self.introduced = None;
+        }
+        Word { usage: self.own, room: self.room.told(now), titles, samples }
+    }
+
+    /// Does as if the others had been told, when none needs to be.
+    pub fn pass_over_word(&mut self) {
+        self.told_bps = [self.own.demand_bps, self.told_bps[0]];
+        self.titles.values_mut().for_each(|it| it.is_told = it.has_consoles());
+        self.telling = Telling { told: self.telling.told, ..Telling::default() };
+    }
+}
