@@ -49,6 +49,12 @@ impl LayerSet {
         (self.0 ^ other.0).count_ones()
     }
 
+    /// Its bits, those of the first eight layers first.
+    #[inline]
+    pub fn to_bytes(self) -> [u8; 2] {
+        self.0.to_le_bytes()
+    }
+
     /// How many it has.
     pub fn len(self) -> usize {
         self.0.count_ones() as usize

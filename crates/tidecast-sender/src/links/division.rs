@@ -16,9 +16,11 @@ use super::title_cost::Demand;
 use super::usage::{LinkUsage, TitleUsage};
 use crate::base::tuning::{CHANNEL_FILL, CONTROL_BPS, LINK_FILL, MINORITY_SHARE};
 
-/// A console on unicast asks for twice its best rate. This share of that comes before sweeps and parts
-/// that have members. The rest keeps only new ones closed, so that none opens and closes by turns.
-const NEEDED: f64 = 0.6;
+/// A console on unicast may ask for twice what it can take. So sweeps and parts that have members
+/// leave such homes at most this many times what they are sent, which lets that grow quickly.
+const GROWING: f64 = 1.5;
+/// New ones leave this many times what they ask, so that none opens and closes by turns.
+const AMPLE: f64 = 1.2;
 
 /// For each of a title's channels, how many of its first layers are open.
 pub type Opening = [LayerIndex; MAX_CHANNELS];
@@ -78,8 +80,9 @@ pub fn divide(supply: Supply, usage: &LinkUsage, titles: &[Demand]) -> Division 
                 (open.height(), LayerSet::first(open.height()).without(open));
         }
         if !is_short {
-            let needed_bps = (NEEDED * relying_demand - kept).max(0.0);
-            let unmet_bps = relying_demand - kept - needed_bps;
+            let sent_bps = usage.unicast_bps as f64 + usage.relay_bps as f64;
+            let needed_bps = (relying_demand.min(GROWING * sent_bps) - kept).max(0.0);
+            let unmet_bps = AMPLE * relying_demand - kept - needed_bps;
             open_extras(titles, &mut openings, room, Relying { needed_bps, unmet_bps });
         }
     }
@@ -183,6 +186,7 @@ mod tests {
             fetching: relying,
             relying,
             demand_bps: u64::from(relying) * LINE,
+            unicast_bps: u64::from(relying) * LINE,
             ..LinkUsage::default()
         };
         let demand = |(cost, usage): &(Arc<TitleCost>, _)| Demand {
@@ -239,9 +243,9 @@ mod tests {
     #[test]
     fn a_part_that_has_members_stays_open_where_a_new_one_would_not_open() {
         let mut crowd = [title(5000, 11, 2)];
-        assert_eq!(on(5.0, 4, &crowd).openings[0][1], 0);
+        assert!(on(5.5, 3, &crowd).openings[0][1] < 10);
         crowd[0].1.flowing = padded(&[11, 11]);
-        assert!(on(5.0, 4, &crowd).openings[0][1] >= 11);
+        assert!(on(5.5, 3, &crowd).openings[0][1] >= 10);
     }
 
     #[test]

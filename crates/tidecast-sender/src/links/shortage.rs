@@ -70,8 +70,8 @@ pub(super) fn keep_open(titles: &[Demand], room: &mut f64) -> Option<Vec<LayerSe
 
 /// The choice within `room` that gains most over `held` for each bit, and that gain.
 fn best_step(choices: &[Choice], held: &Choice, room: f64) -> Option<(f64, Choice)> {
-    let better =
-        choices.iter().filter(|it| it.worth > held.worth && it.cost_bps - held.cost_bps <= room);
+    let better = &choices[choices.partition_point(|it| it.worth <= held.worth)..];
+    let better = better.iter().take_while(|it| it.cost_bps - held.cost_bps <= room);
     let gain =
         |it: &Choice| ((it.worth - held.worth) / (it.cost_bps - held.cost_bps).max(1.0), *it);
     better.map(gain).max_by(|a, b| a.0.total_cmp(&b.0))
@@ -86,6 +86,7 @@ fn weights(titles: &[Demand]) -> impl Iterator<Item = f64> {
     titles.iter().map(move |it| (by_claims(it) / claims).max(LEAST_WEIGHT * by_crowd(it) / crowds))
 }
 
+/// The cheapest first, and each worth more than the last.
 fn choices(title: &Demand, weight: f64, may_leave_gaps: bool, room: f64) -> Vec<Choice> {
     let (Demand { cost, claims, .. }, wanted) = (title, title.wanted());
     let (total, may_leave_gaps) = (claims.weight(), may_leave_gaps && claims.ignoring_gaps == 0);
@@ -106,7 +107,15 @@ fn choices(title: &Demand, weight: f64, may_leave_gaps: bool, room: f64) -> Vec<
             && rung.rate_bps.min(claims.most_bps()) <= room
             && (may_leave_gaps || rung.layers == LayerSet::first(rung.layers.height()))
     };
-    cost.ladder().iter().filter(is_possible).map(choice).collect()
+    let mut choices = Vec::from_iter(cost.ladder().iter().filter(is_possible).map(choice));
+    // One that is worth no more than a cheaper one is never taken.
+    let mut most = f64::MIN;
+    choices.retain(|it| {
+        let is_better = it.worth > most;
+        most = most.max(it.worth);
+        is_better
+    });
+    choices
 }
 
 #[cfg(test)]

@@ -22,6 +22,8 @@ pub struct TitleCost {
     pub(super) key: CostKey,
     /// Element `n` is the rate of the first `n` layers of a channel.
     first_bps: Vec<f64>,
+    /// The rate of each set of the first eight layers, and of the next eight.
+    set_bps: Vec<[f64; 2]>,
     /// How many packets of each layer a slot's sample has, on average.
     sampled: Vec<f64>,
     /// How many layers there are but for the spare.
@@ -50,8 +52,23 @@ impl TitleCost {
     ) -> Self {
         let mut first_bps = vec![0.0];
         rates.for_each(|bps| first_bps.push(first_bps[first_bps.len() - 1] + bps as f64));
+        let layer_bps =
+            |layer: usize| first_bps.get(layer + 1).map_or(0.0, |it| it - first_bps[layer]);
+        let set_bps = |bits: usize| {
+            let layers = (0..8).filter(|it| bits >> it & 1 == 1);
+            [0, 8].map(|first| layers.clone().map(|it| layer_bps(first + it)).sum())
+        };
+        let set_bps = (0..256).map(set_bps).collect();
         let sampled = vec![u64::BITS.into(); first_bps.len() - 1];
-        Self { key: (number, None), first_bps, sampled, ordinary, ladder: OnceLock::new(), extras }
+        Self {
+            key: (number, None),
+            first_bps,
+            set_bps,
+            sampled,
+            ordinary,
+            ladder: OnceLock::new(),
+            extras,
+        }
     }
 
     /// How many layers a channel has.
@@ -100,7 +117,8 @@ impl TitleCost {
     }
 
     pub(super) fn rate(&self, layers: LayerSet) -> f64 {
-        layers.iter().map(|layer| self.layer_bps(layer)).sum()
+        let [low, high] = layers.to_bytes().map(usize::from);
+        self.set_bps[low][0] + self.set_bps[high][1]
     }
 }
 
@@ -126,7 +144,7 @@ impl Demand {
     }
 }
 
-/// Every set of so many of the first layers that a link may open.
+/// Every set of so many of the first layers that a link may open, the slowest first.
 fn ladder(cost: &TitleCost, layers: LayerIndex) -> Vec<Rung> {
     let rung = |layers: LayerSet| {
         let (rate_bps, bottom) = (cost.rate(layers), bucket(cost.layer_bps(0)));
@@ -136,7 +154,9 @@ fn ladder(cost: &TitleCost, layers: LayerIndex) -> Vec<Rung> {
             |line| (taken(LINE_RANGE.0 * rate(line)) + taken(LINE_RANGE.1 * rate(line))) / 2.0;
         Rung { layers, rate_bps, top, log_rates: (bottom..=top).rev().map(log_rate).collect() }
     };
-    (1..=layers).flat_map(|height| with_gaps(cost, height)).map(rung).collect()
+    let mut rungs = Vec::from_iter((1..=layers).flat_map(|it| with_gaps(cost, it)).map(rung));
+    rungs.sort_by(|a, b| a.rate_bps.total_cmp(&b.rate_bps));
+    rungs
 }
 
 fn with_gaps(cost: &TitleCost, height: LayerIndex) -> Vec<LayerSet> {

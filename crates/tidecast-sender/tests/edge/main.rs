@@ -10,6 +10,7 @@ mod handover;
 mod holder;
 mod key_passes;
 mod key_slots;
+mod large_maps;
 mod links;
 mod lost_tail;
 mod out_of_cpu;

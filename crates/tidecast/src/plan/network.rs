@@ -219,6 +219,7 @@ impl Network {
             fetching: relying.round() as u32,
             relying: relying.round() as u32,
             demand_bps: total_wanted(flows, claims) as u64,
+            unicast_bps: total_wanted(flows, claims) as u64,
             ..LinkUsage::default()
         };
         let titles = [Demand { cost: self.cost.clone(), usage: title, claims: Claims::default() }];
