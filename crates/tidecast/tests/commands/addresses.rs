@@ -101,10 +101,12 @@ fn one_fleet_gives_both_families_multicast_through_a_senders_death() {
         let mut consoles: Vec<_> = hosts.iter().map(start).collect();
         let has_a_third = |host: &u8| bridge.bytes(*host, RECEIVED) > OBJECT / 3;
         wait_for("a third of the object", || hosts.iter().all(has_a_third));
-        let status = work.run("status --fleet fleet --links --json");
-        let status: serde_json::Value = serde_json::from_str(&status).unwrap();
-        let on_the_link = status["links"][0]["multicast_bps"].as_u64().unwrap();
-        assert!(on_the_link > 20_000_000, "the link counts one copy of two: {on_the_link}");
+        // Edges know which layers are held from their consoles' first reports.
+        wait_for("the link to count both copies", || {
+            let status = work.run("status --fleet fleet --links --json");
+            let status: serde_json::Value = serde_json::from_str(&status).unwrap();
+            status["links"][0]["multicast_bps"].as_u64().unwrap() > 20_000_000
+        });
         edges[(0..3).max_by_key(|&id| sent(id)).unwrap()].stop(Signal::KILL);
 
         for (host, console) in hosts.iter().zip(&mut consoles) {
