@@ -4,6 +4,8 @@
 //! Each frame gives whole pieces of the new build, and depends on no other frame. A title leaves
 //! out the pieces that are unchanged, and has only the first of those that are equal.
 
+use std::collections::VecDeque;
+use std::mem;
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
@@ -45,6 +47,13 @@ pub struct Extent {
     /// The table has it as a distance from the end of the extent before, which compresses better.
     start: i64,
     pub len: u32,
+}
+
+/// A part of a recipe's output.
+#[derive(Clone, Copy)]
+enum Stretch {
+    Literals(u32),
+    Copy(Extent),
 }
 
 /// The memory in which recipes are followed. It serves frame after frame, as new pages cost more
@@ -120,6 +129,37 @@ impl Recipe {
     /// All that it reads of the old stream.
     pub fn sources(&self) -> impl Iterator<Item = Extent> {
         self.copies.iter().map(|copy| copy.from).chain(self.context.iter().copied())
+    }
+
+    /// The recipe for those of its pieces that `stay`. That is told whether a piece has literals, and such pieces must
+    /// all stay or all go. If they go, its frame is empty.
+    pub fn reduced(&self, target: &Manifest, stays: impl Fn(usize, bool) -> bool) -> Self {
+        let (mut reduced, mut literals) = (Self::default(), 0);
+        let mut stretches = VecDeque::new();
+        for copy in &self.copies {
+            stretches.extend([Stretch::Literals(copy.after_literals), Stretch::Copy(copy.from)]);
+        }
+        stretches.push_back(Stretch::Literals(u32::MAX));
+        for number in self.piece_numbers() {
+            let own = take_stretches(&mut stretches, target.piece(number).len as u32);
+            let has_literals = own.iter().any(|it| matches!(it, Stretch::Literals(_)));
+            if !stays(number, has_literals) {
+                continue;
+            }
+            if has_literals && reduced.packed_len == 0 {
+                (reduced.context, reduced.packed_len) = (self.context.clone(), self.packed_len);
+            }
+            reduced.pieces.push(number as u32..number as u32 + 1);
+            for stretch in own {
+                match stretch {
+                    Stretch::Literals(length) => literals += length,
+                    Stretch::Copy(from) => {
+                        reduced.copies.push(Copy { after_literals: mem::take(&mut literals), from })
+                    }
+                }
+            }
+        }
+        reduced
     }
 
     /// Makes the output, which starts on a page of memory. `read_old` fills a buffer from an offset in the old stream.
@@ -232,6 +272,29 @@ impl Extent {
     pub fn range(self) -> Range<u64> {
         self.start as u64..self.start as u64 + u64::from(self.len)
     }
+}
+
+/// Takes the stretches that make the next so many bytes. None of those is empty.
+fn take_stretches(stretches: &mut VecDeque<Stretch>, mut bytes: u32) -> Vec<Stretch> {
+    let mut taken = Vec::new();
+    while bytes > 0 {
+        let next = stretches.front_mut().expect("literals fill the rest");
+        let (stretch, left) = match next {
+            Stretch::Literals(left) => (Stretch::Literals(bytes.min(*left)), left),
+            Stretch::Copy(Extent { start, len: left }) => {
+                let len = bytes.min(*left);
+                let start = mem::replace(start, *start + i64::from(len));
+                (Stretch::Copy(Extent { start, len }), left)
+            }
+        };
+        let length = bytes.min(*left);
+        taken.extend((length > 0).then_some(stretch));
+        (*left, bytes) = (*left - length, bytes - length);
+        if *left == 0 {
+            stretches.pop_front();
+        }
+    }
+    taken
 }
 
 /// So many bytes of `buffer` from its first page on, with whatever they last held.

@@ -35,6 +35,8 @@ use crate::manifest::{WORK, parent};
 const OPEN_FILES: usize = 8;
 /// With more changed paths than this, it is quicker to sync the whole file system.
 const SYNCED_SINGLY: usize = 64;
+/// Linux follows each piece of advice only as far as its disk's read-ahead, which is this much by default.
+const ADVISED_AT_ONCE: u64 = 128 << 10;
 /// A queue of reads takes tens of milliseconds to close, so it is only for more bytes than this, or for many files.
 const QUEUED_BYTES: u64 = 32 << 20;
 
@@ -57,6 +59,8 @@ pub struct Folder {
     proofs: usize,
     /// See [`Room::moves_by_copy`]. It is tried once.
     moves_by_copy: Option<bool>,
+    /// Whether its files can share blocks.
+    can_share: Option<bool>,
     _lock: Option<Lock>,
 }
 
@@ -117,6 +121,7 @@ impl Folder {
             synced,
             proofs,
             moves_by_copy,
+            can_share: None,
             _lock: None,
         }
     }
@@ -328,7 +333,7 @@ impl Disk for Folder {
     }
 
     fn shares_blocks(&mut self, path: &str) -> bool {
-        extents::can_be_shared(self.parents.top())
+        *self.can_share.get_or_insert_with(|| extents::can_be_shared(self.parents.top()))
             && self.open_file(path, false).is_ok_and(|file| extents::are_shared(&file))
     }
 
@@ -355,9 +360,10 @@ impl Disk for Folder {
 
     fn will_read(&mut self, path: &str, range: Range<u64>) {
         if let Ok(file) = self.file(path, false) {
-            let length = NonZeroU64::new(range.end - range.start);
-            let _it_is_only_advice =
-                rustix::fs::fadvise(file, range.start, length, Advice::WillNeed);
+            for start in range.clone().step_by(ADVISED_AT_ONCE as usize) {
+                let length = NonZeroU64::new(ADVISED_AT_ONCE.min(range.end - start));
+                let _it_is_only_advice = rustix::fs::fadvise(file, start, length, Advice::WillNeed);
+            }
         }
     }
 

@@ -8,7 +8,7 @@ use std::ops::Range;
 use super::guard::is_in_work;
 use super::keeping::is_never_copied;
 use super::room::bytes_of;
-use super::site::{Site, Step};
+use super::site::{READ_AHEAD, Site, Step};
 use super::source::{Labour, Stage};
 use super::survey::{Standing, Survey};
 use super::unread;
@@ -111,7 +111,12 @@ impl Commit<'_, '_> {
             self.site.disk.change(to, Change::Resize(file.kind.size()))?;
         }
         let mut buffer = Vec::new();
-        for piece in file.pieces().filter(|piece| !is_there[piece.number]) {
+        let lacking = || file.pieces().filter(|piece| !is_there[piece.number]);
+        let mut ahead = lacking().peekable();
+        for piece in lacking() {
+            while let Some(next) = ahead.next_if(|it| it.offset <= piece.offset + READ_AHEAD) {
+                self.site.disk.will_read(from, next.offset..next.end());
+            }
             self.site.source.count(Labour::Other, piece.len as u64);
             self.site.advance(0)?;
             buffer.resize(piece.len, 0);

@@ -27,7 +27,7 @@ impl Needs {
         let mut needs = Self { wanted, places: Vec::new(), entries: Vec::new(), costs: Vec::new() };
         for frame in table.frames() {
             let given = frame.recipe.piece_numbers().flat_map(|it| needs.twins(build, it));
-            let room = given.map(|it| (build.piece(it).len as u64).next_multiple_of(DISK_BLOCK));
+            let room = given.map(|it| room_of(build.piece(it)));
             if let cost @ 1.. = room.sum::<u64>() {
                 needs.costs.push(cost);
                 needs.places.push(frame.at);
@@ -49,6 +49,11 @@ impl Needs {
         let rest = self.wanted[first..].iter().map(|other| *other as usize);
         rest.take_while(move |other| hashes[*other] == hashes[number])
     }
+}
+
+/// The room that a piece takes once it is staged.
+pub fn room_of(piece: Piece) -> u64 {
+    (piece.len as u64).next_multiple_of(DISK_BLOCK)
 }
 
 /// Each piece of a recipe's output, with its bytes if they are right.

@@ -22,6 +22,8 @@ pub const UNREADABLE: PieceHash = [0; 16];
 
 /// To move or make an entry takes about as long as to read so many bytes.
 pub const ENTRY_BYTES: u64 = 16 << 10;
+/// How far ahead of its reads the disk is asked for a file.
+pub const READ_AHEAD: u64 = 4 * PIECE;
 /// How many files are read in one go, which bounds the memory that their list takes.
 const AT_ONCE: usize = 16_384;
 
@@ -270,6 +272,8 @@ impl<'a> Site<'a> {
         for offset in (0..found.size).step_by(PIECE as usize) {
             let length = PIECE.min(found.size - offset);
             self.advance(length)?;
+            let ahead = if offset == 0 { 0 } else { offset + READ_AHEAD };
+            self.disk.will_read(path, ahead..found.size.min(offset + READ_AHEAD + PIECE));
             let bytes = &mut self.buffer[..length as usize];
             if self.disk.read(path, offset, bytes).is_err() {
                 return Ok(false);

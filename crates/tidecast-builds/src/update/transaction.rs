@@ -245,6 +245,10 @@ impl<'a, 's> Transaction<'a, 's> {
         }
         self.site.source.unpack(unpacker.clone())?;
         self.try_names(survey)?;
+        // The source counts this work, as it does the frames'.
+        while unpacker.copy_ahead(&mut self.site.disk)? {
+            self.site.skip(0)?;
+        }
         self.site.source.finish()
     }
 

@@ -19,9 +19,11 @@ use fragments::Fragments;
 pub use stager::{OldBuild, Stager};
 
 use super::guard::Guard;
+use super::needs::room_of;
 use crate::disk::{Change, Disk, remove_all};
 use crate::error::Result;
 use crate::index::Part;
+use crate::manifest::Piece;
 use crate::pack::Buffers;
 
 /// The most bytes of frames that wait in memory for their rest. One frame may always wait.
@@ -49,8 +51,12 @@ struct State {
     in_memory: VecDeque<usize>,
     spare: Vec<Vec<u8>>,
     is_staged: Vec<bool>,
-    /// The room that the frames' pieces have yet to take.
+    /// The room that each frame's pieces have yet to take, and its sum.
+    costs: Vec<u64>,
     room_needed: u64,
+    /// How many of the first frames have had their copies staged, and whether any bytes have come, which ends that.
+    copied: usize,
+    has_bytes: bool,
     /// The files that were written since the last save.
     unsynced: BTreeSet<String>,
     /// The files of fragments whose frames were unpacked since then.
@@ -63,6 +69,7 @@ impl Unpacker {
         let mut state = State {
             is_taken: vec![false; stager.places().len()],
             is_staged: vec![false; stager.build.hashes().len()],
+            costs: stager.needs.costs.clone(),
             room_needed: stager.needs.costs.iter().sum(),
             ..State::default()
         };
@@ -185,6 +192,30 @@ impl Unpacker {
         Ok(())
     }
 
+    /// Stages one more frame's pieces that a patch only copies, and returns whether to go on. Channels bring nothing
+    /// that can be used until near their end, so the disk has that time to spare.
+    pub(super) fn copy_ahead(&self, disk: &mut dyn Disk) -> Result<bool> {
+        let _turn = self.turn.read().unwrap_or_else(PoisonError::into_inner);
+        // A patch has only one set of these, so no frame is unpacked meanwhile.
+        let mut lent = self.borrow_buffers();
+        let State { copied: frame, has_bytes, .. } = *lock(&self.state);
+        if self.stager.old.is_none() || has_bytes || frame == self.stager.places().len() {
+            return Ok(false);
+        }
+        let pieces = match self.stager.stage_copies(disk, frame, &mut lent.buffers) {
+            // The frame itself makes them then, and can have rows make way.
+            Err(error) if error.is_disk_full() => return Ok(false),
+            outcome => outcome?,
+        };
+        let mut state = lock(&self.state);
+        self.note_staged(&mut state, &pieces);
+        let room = pieces.iter().copied().map(room_of).sum::<u64>().min(state.costs[frame]);
+        state.costs[frame] -= room;
+        state.room_needed -= room;
+        state.copied += 1;
+        Ok(true)
+    }
+
     /// Makes all that it has taken survive a power cut.
     pub fn save(&self, disk: &mut dyn Disk) -> Result<()> {
         // Another save may have taken the list of some files, and not have synced them yet.
@@ -225,6 +256,7 @@ impl Unpacker {
         bytes: &[u8],
     ) -> Result<Option<Fragments>> {
         let (state, length) = (&mut *lock(&self.state), self.stager.frame_len(frame));
+        state.has_bytes = true;
         if state.is_taken[frame] {
             return Ok(None);
         }
@@ -269,14 +301,12 @@ impl Unpacker {
             fragments.gather(disk, &path, length);
         }
         let is_whole = fragments.gaps(length).next().is_none();
-        let outcome = is_whole.then(|| self.stager.stage(disk, frame, fragments.bytes(), buffers));
+        let copied = lock(&self.state).copied;
+        let outcome = is_whole.then(|| self.stager.stage(disk, (frame, fragments.bytes()), copied, buffers));
         let mut state = lock(&self.state);
         if let Some(Ok(pieces)) = outcome {
-            for file in pieces.chunk_by(|one, next| one.file.number == next.file.number) {
-                state.unsynced.insert(self.stager.work.staged(file[0].file));
-            }
-            pieces.iter().for_each(|piece| state.is_staged[piece.number] = true);
-            state.room_needed -= self.stager.needs.costs[frame];
+            self.note_staged(&mut state, &pieces);
+            state.room_needed -= std::mem::take(&mut state.costs[frame]);
             state.spare.push(fragments.into_buffer());
             state.spent.extend(had_file.then_some(path));
             return Ok(());
@@ -290,6 +320,13 @@ impl Unpacker {
             let _only_takes_room = disk.change(&path, Change::Remove);
         }
         outcome
+    }
+
+    fn note_staged(&self, state: &mut State, pieces: &[Piece]) {
+        for file in pieces.chunk_by(|one, next| one.file.number == next.file.number) {
+            state.unsynced.insert(self.stager.work.staged(file[0].file));
+        }
+        pieces.iter().for_each(|piece| state.is_staged[piece.number] = true);
     }
 
     fn borrow_buffers(&self) -> Lent<'_> {

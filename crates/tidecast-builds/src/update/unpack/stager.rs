@@ -65,27 +65,63 @@ impl Stager {
         if self.old.is_some() { 1 } else { 2 }
     }
 
-    /// Returns the pieces that it has staged. Those that a patch makes from damaged bytes are left out.
+    /// Returns the pieces that it has staged. Those that a patch makes from damaged bytes are left out, and so are the
+    /// [copies](Self::stage_copies) of the first frames, which have been `copied`.
     pub fn stage(
         &self,
         disk: &mut dyn Disk,
+        (frame, packed): (usize, &[u8]),
+        copied: usize,
+        buffers: &mut Buffers,
+    ) -> Result<Vec<Piece<'_>>> {
+        let recipe = |frame: usize| {
+            let whole = self.table.recipe(*self.needs.entries.get(frame)?);
+            Some(if frame < copied { whole.reduced(&self.build, |_, is_new| is_new) } else { whole })
+        };
+        self.read_ahead(disk, || recipe(frame + 1));
+        let (part, recipe) = (&self.part, recipe(frame).expect("it is one of the frames"));
+        let opened =
+            part.key.is_some().then(|| part.open(self.places()[frame].start, packed.into()));
+        self.follow(disk, &recipe, opened.as_deref().unwrap_or(packed), buffers)
+    }
+
+    /// Stages those of a frame's pieces that are all old bytes, and so need none of the frame's own.
+    pub fn stage_copies(
+        &self,
+        disk: &mut dyn Disk,
         frame: usize,
+        buffers: &mut Buffers,
+    ) -> Result<Vec<Piece<'_>>> {
+        let is_wanted = |piece| self.needs.twins(&self.build, piece).next().is_some();
+        let recipe = |frame: usize| {
+            let whole = self.table.recipe(*self.needs.entries.get(frame)?);
+            Some(whole.reduced(&self.build, |piece, is_new| !is_new && is_wanted(piece)))
+        };
+        self.read_ahead(disk, || recipe(frame + 1));
+        self.follow(disk, &recipe(frame).expect("it is one of the frames"), &[], buffers)
+    }
+
+    fn read_ahead(&self, disk: &mut dyn Disk, next: impl FnOnce() -> Option<Recipe>) {
+        if let Some(old) = &self.old
+            && let Some(next) = next()
+        {
+            old.read_ahead(disk, &next);
+        }
+    }
+
+    fn follow(
+        &self,
+        disk: &mut dyn Disk,
+        recipe: &Recipe,
         packed: &[u8],
         buffers: &mut Buffers,
     ) -> Result<Vec<Piece<'_>>> {
-        let (build, part) = (&*self.build, &self.part);
-        let recipe = self.table.recipe(self.needs.entries[frame]);
-        if let Some((old, next)) = self.old.as_ref().zip(self.needs.entries.get(frame + 1)) {
-            old.read_ahead(disk, &self.table.recipe(*next));
-        }
-        let opened =
-            part.key.is_some().then(|| part.open(self.places()[frame].start, packed.into()));
-        let output =
-            recipe.follow(opened.as_deref().unwrap_or(packed), build, buffers, |at, bytes| {
-                self.old.iter().for_each(|old| old.read(disk, at, bytes));
-            })?;
+        let build = &*self.build;
+        let output = recipe.follow(packed, build, buffers, |at, bytes| {
+            self.old.iter().for_each(|old| old.read(disk, at, bytes));
+        })?;
         let (mut staged, mut runs, mut start) = (Vec::new(), Vec::<Run>::new(), 0);
-        for (number, bytes) in pieces_of(build, &recipe, output) {
+        for (number, bytes) in pieces_of(build, recipe, output) {
             let in_output = start..start + build.piece(number).len;
             start = in_output.end;
             if bytes.is_none() && self.old.is_none() {
