@@ -26,7 +26,7 @@ The update's thread already reports after each piece, and now waits there. A few
 
 A pause also holds while the journal exists, when the game can't run. To finish first would be kinder for a hotfix, but that step is minutes of reading for a large game, which is what a player pauses to escape.
 
-The download of a stored title still decodes and reads back during a pause. That work is the console library's, which a single file shares.
+A stored title's sink waits before each span and each read of its read-back. A single file's does not, since its pause has always let it finish with what it has.
 
 ## The plan
 

@@ -199,6 +199,8 @@ impl Source for Fleet<'_> {
         self.stop();
         let sink =
             FileSink::in_own_folder(self.folder.join(path)).map_err(cant("download to", path))?;
+        let control = self.control.clone();
+        let sink = sink.pausing_in(move || control.wait_while_held());
         let multicast = self.order.multicast && part.length >= WORTH_A_CHANNEL;
         let (reader, transfer) = (sink.reader(), self.spawn_part(part, multicast, closing(sink))?);
         self.arriving = Some(Arriving { transfer, reader, path: path.into(), unpacker: None });

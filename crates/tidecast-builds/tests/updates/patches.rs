@@ -48,6 +48,18 @@ fn bytes_that_are_only_alike_cost_little_even_in_another_file() {
 }
 
 #[test]
+fn pieces_that_only_moved_are_staged_once_and_before_the_patch_has_come() {
+    let old = Tree::of(&[("main.pak", 12 * MIB)]);
+    let insert =
+        |at| move |bytes: &mut Vec<u8>| drop(bytes.splice(at..at, noise(7 + at as u64, 300_000)));
+    let new = old.clone().edit("main.pak", insert(7 * MIB)).edit("main.pak", insert(9));
+    let studio = Studio::publish(&[&old, &new], 1);
+    let costs = Player::with(&studio, 0).get_exactly(&studio, 1);
+    assert!(costs.written_ahead > 9 * MIB, "{}", costs.written_ahead);
+    assert!(costs.written < 13 * MIB, "{}", costs.written);
+}
+
+#[test]
 fn equal_files_travel_once() {
     let asset = noise(1, 4 * MIB);
     let tree = Tree::default().file("en/film", asset.clone()).file("fr/film", asset);

@@ -43,6 +43,8 @@ pub struct Costs {
     pub fetched: u64,
     /// The bytes that were given to an unpacker.
     pub unpacked: u64,
+    /// Those that had been written when the first of those came.
+    pub written_ahead: usize,
     /// How many spans an unpacker lacked, though one had saved them.
     pub lost_after_saving: u64,
     /// The paths of the build that were changed.
@@ -326,6 +328,9 @@ impl<D: Disk> Line<'_, '_, D> {
             spans.retain(is_lacking);
             for span in &spans {
                 let mut player = self.player.0.borrow_mut();
+                if player.costs.unpacked == 0 {
+                    player.costs.written_ahead = player.costs.written;
+                }
                 player.costs.unpacked += span.end - span.start;
                 player.costs.lost_after_saving +=
                     u64::from(player.saved.contains(&(name.clone(), span.start)));

@@ -55,6 +55,9 @@ pub(crate) const WAITING: &str = "partial-new";
 /// How often blocks that changed on disk are fetched again before the sink gives up.
 const MAX_REPAIRS: u32 = 3;
 
+/// Returns once the disk may be used.
+type Pause = Arc<dyn Fn() + Send + Sync>;
+
 /// Downloads to a file, and resumes from whatever an earlier download to that path left.
 pub struct FileSink {
     destination: Destination,
@@ -73,6 +76,7 @@ pub struct FileSink {
     has_searched: bool,
     writer: Option<Arc<Writer>>,
     trusts_disk: bool,
+    pause: Pause,
     /// The present download's.
     control: Control,
     repairs: u32,
@@ -135,6 +139,7 @@ impl FileSink {
             has_searched: false,
             writer: None,
             trusts_disk: false,
+            pause: Arc::new(|| {}),
             data: DataFile::new(partial.file().clone()),
             control,
             repairs: 0,
@@ -160,6 +165,13 @@ impl FileSink {
     /// (`journal/gateway-copy.md`).
     pub fn checking_only_when_read(mut self) -> Self {
         self.trusts_disk = true;
+        self
+    }
+
+    /// Has it call `pause` before each decoded span and each read of its read-back, and so wait for as long as that does.
+    #[doc(hidden)]
+    pub fn pausing_in(mut self, pause: impl Fn() + Send + Sync + 'static) -> Self {
+        self.pause = Arc::new(pause);
         self
     }
 
@@ -206,7 +218,8 @@ impl FileSink {
         ownership::check(&self.destination)?;
         let fresh = Self::lock(self.destination.clone(), self.held.clone(), self.control.clone())?;
         let old = std::mem::replace(self, fresh);
-        (self.repairs, self.trusts_disk) = (old.repairs, old.trusts_disk);
+        (self.repairs, self.trusts_disk, self.pause) =
+            (old.repairs, old.trusts_disk, old.pause.clone());
         Ok(())
     }
 
@@ -298,7 +311,9 @@ impl FileSink {
         let writes_spans_directly =
             page_cache::suits_direct_writes(partial.file(), layout.length());
         let (claims, writes) = (self.claims.clone(), self.checkpoints.writes());
-        let writer = Writer { layout, partial, held, claims, writes, data, writes_spans_directly };
+        let pause = self.pause.clone();
+        let writer =
+            Writer { layout, partial, held, claims, writes, data, writes_spans_directly, pause };
         self.writer = Some(writer.into());
     }
 
@@ -342,7 +357,9 @@ impl FileSink {
             && !self.held.has_failed();
         let wrong = match is_spared {
             true => Vec::new(),
-            false => read_back::wrong_blocks(&layout, &proof, &self.held, &self.control)?,
+            false => {
+                read_back::wrong_blocks(&layout, &proof, &self.held, &self.control, &self.pause)?
+            }
         };
         wrong.iter().for_each(|block| self.held.remove(*block));
         if wrong.is_empty()

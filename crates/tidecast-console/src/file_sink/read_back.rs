@@ -8,6 +8,7 @@ use std::sync::Mutex;
 
 use tidecast_wire::ids::BlockIndex;
 
+use super::Pause;
 use super::reader::ProvenReader;
 use super::survey::unless_cancelled;
 use crate::proof::{Proof, RUN};
@@ -19,6 +20,7 @@ pub fn wrong_blocks(
     proof: &Proof,
     held: &ProvenReader,
     control: &Control,
+    pause: &Pause,
 ) -> io::Result<Vec<BlockIndex>> {
     let per_run = RUN / layout.block_size();
     let (runs, wrong) = (Mutex::new((0..layout.blocks()).step_by(per_run)), Mutex::new(Vec::new()));
@@ -27,6 +29,7 @@ pub fn wrong_blocks(
         while let Some(first) = { lock(&runs).next() }
             && !control.is_cancelled()
         {
+            pause();
             for block in (first..layout.blocks()).take(per_run) {
                 let found = proof.read_at(layout.block_range(block).start, layout.block_len(block));
                 if !found.is_ok_and(|bytes| held.is_as_proven(block, bytes)) {
@@ -48,6 +51,7 @@ mod tests {
     use std::os::unix::fs::{FileExt, OpenOptionsExt};
     use std::path::Path;
     use std::process::Command;
+    use std::sync::mpsc;
     use std::thread;
     use std::time::Duration;
 
@@ -91,6 +95,20 @@ mod tests {
     #[test]
     fn a_block_that_rots_long_after_it_was_written_is_found() {
         assert_eq!(lacking_after(|sink, _| (idle(), rot(sink))), [0]);
+    }
+
+    #[test]
+    fn a_read_back_waits_out_a_pause() {
+        let (folder, (resume, resumed)) = (crate::folder_on_disk(), mpsc::channel::<()>());
+        let resumed = Mutex::new(resumed);
+        let sink = FileSink::new(folder.path().join("game")).unwrap();
+        let mut sink = sink.pausing_in(move || _ = lock(&resumed).recv());
+        fill(&mut sink);
+        let reading = thread::spawn(move || sink.confirm().unwrap());
+        idle();
+        assert!(!reading.is_finished());
+        drop(resume);
+        assert!(reading.join().unwrap());
     }
 
     #[test]

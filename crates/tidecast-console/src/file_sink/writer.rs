@@ -10,6 +10,7 @@ use std::sync::Arc;
 use tidecast_wire::ids::BlockIndex;
 use tidecast_wire::proof::Node;
 
+use super::Pause;
 use super::claims::Claims;
 use super::reader::{Checksum, ProvenReader, checksum};
 use super::record::Claim;
@@ -27,6 +28,7 @@ pub struct Writer {
     pub writes: Writes,
     pub data: Arc<DataFile>,
     pub writes_spans_directly: bool,
+    pub pause: Pause,
 }
 
 impl Writer {
@@ -66,6 +68,7 @@ impl SpanWriter for Writer {
         if span.layout().stored() != self.layout.stored() {
             return Err(io::Error::other("the sink is not open for this object"));
         }
+        (self.pause)();
         // After the write, the bytes would have left the processor's cache.
         let checksums = Vec::from_iter(span.blocks().map(|block| checksum(span.parts_of(block).0)));
         self.write(span.blocks().start, span.data(), true)?;

@@ -302,7 +302,8 @@ impl Unpacker {
         }
         let is_whole = fragments.gaps(length).next().is_none();
         let copied = lock(&self.state).copied;
-        let outcome = is_whole.then(|| self.stager.stage(disk, (frame, fragments.bytes()), copied, buffers));
+        let outcome =
+            is_whole.then(|| self.stager.stage(disk, (frame, fragments.bytes()), copied, buffers));
         let mut state = lock(&self.state);
         if let Some(Ok(pieces)) = outcome {
             self.note_staged(&mut state, &pieces);

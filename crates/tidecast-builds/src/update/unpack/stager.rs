@@ -76,7 +76,11 @@ impl Stager {
     ) -> Result<Vec<Piece<'_>>> {
         let recipe = |frame: usize| {
             let whole = self.table.recipe(*self.needs.entries.get(frame)?);
-            Some(if frame < copied { whole.reduced(&self.build, |_, is_new| is_new) } else { whole })
+            Some(if frame < copied {
+                whole.reduced(&self.build, |_, is_new| is_new)
+            } else {
+                whole
+            })
         };
         self.read_ahead(disk, || recipe(frame + 1));
         let (part, recipe) = (&self.part, recipe(frame).expect("it is one of the frames"));
