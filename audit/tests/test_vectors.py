@@ -4,6 +4,7 @@ import pytest
 from blake3 import blake3
 
 from auditor.coding import FIRST_CODED_ROW, ROW_BYTES, Generation, code_for, generations_of, rows_of_generations
+from auditor.frames import Layer, ShortDwell
 from auditor.keys import expand
 
 
@@ -41,3 +42,8 @@ def test_coded_rows_match_the_manual(length: int, digest: str) -> None:
     generation = Generation([int.from_bytes(row, "little") for row in source])
     rows = (generation.row(FIRST_CODED_ROW + index).to_bytes(ROW_BYTES, "little") for index in range(1000))
     assert blake3(b"".join(rows)).hexdigest() == digest
+
+
+@pytest.mark.parametrize(("number", "place"), [(5000, (20, 90112, 8)), (1_000_000_007, (25, 4_923_142_464, 6))])
+def test_a_short_dwell_matches_the_product(number: int, place: tuple[int, int, int]) -> None:
+    assert Layer(bytes(8), 123_456).place(number, ShortDwell(generations=200, layers=1, dwell_ms=20)) == place

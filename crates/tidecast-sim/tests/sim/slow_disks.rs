@@ -100,6 +100,13 @@ fn one_generation_that_is_written_does_not_make_the_decodes_after_it_late() {
     assert!(written < 1.06, "{written}");
 }
 
+/// The seed's drive writes 80 MB/s, and so needs 1.55.
+#[test]
+fn a_hard_disk_prepares_a_little_and_then_keeps_up_with_the_pace_of_its_line() {
+    let stretch = figure("calm+line=300+disk=hard-disk+gb=1.2+scale=1", 2, "p99");
+    assert!(stretch < 1.75, "{stretch}");
+}
+
 /// A known issue. Sweeps get a link's room before parts do, so this drive has to decode at the end.
 #[test]
 #[should_panic(expected = "SATA took")]
