@@ -281,7 +281,7 @@ fn one_that_is_half_staged_goes_on_if_the_rest_fits() {
 
 #[test]
 fn and_otherwise_its_staged_pieces_make_way_for_the_patch() {
-    let (more, costs) = resume_with_less_room(Some(40), 35 * MIB);
+    let (more, costs) = resume_with_less_room(Some(40), 20 * MIB);
     assert!(more == 0 && costs.unpacked == 0 && costs.punched > 0, "{more} and {costs:?}");
 }
 

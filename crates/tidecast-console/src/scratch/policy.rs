@@ -16,7 +16,7 @@ const GENERATION: usize = MAX_ROWS as usize * ROW_BYTES;
 /// What the decoder takes for it, with its surplus and the padding of its symbols.
 pub const DECODER: usize = GENERATION + (4 << 20);
 /// What 112 MiB leave for rows and the decoder together, beside a gigabit line's packets.
-const FAST_MEMORY: usize = DECODER + (12 << 20);
+const FAST_MEMORY: usize = DECODER + (16 << 20);
 /// A slow disk's line holds fewer packets in memory. This has room for a generation to arrive whole,
 /// while the last is decoded and its memory comes back.
 const SLOW_MEMORY: usize = DECODER + (24 << 20);
