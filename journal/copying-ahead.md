@@ -1,0 +1,31 @@
+# Copying ahead of a patch
+
+**Problem.** The update of a real game took 12.7 to 15.6 s at 500 Mbit/s on NVMe, where the target is 10. [The last entry](quick-updates.md#what-stands-in-the-way) blamed the processor, and the many looks at each file. A profile by half seconds showed that the one core was idle for over half of the time.
+
+| Seconds | Work | The core was busy |
+|---|---|---|
+| 0 to 0.5 | The first survey | 67% |
+| To 3.6 | The patch arrives. None of it can be decoded before its end | 11% |
+| To 8.2 | Following its recipes, and mostly waiting for their sources | 55% |
+| To 9 | Two more surveys, and moving the old files out | 80% |
+| To 11 | Hashing those, and waiting for the parts that were not cached | 25% |
+| To 12 | Gathering the pieces of long files | 18% |
+| To 14 | Reading back, naming, and deleting the old files | 58% |
+
+## The design
+
+- **Pieces that a patch only copies are staged while it arrives.** Their recipes are in the table, which comes first. Such a piece has no literals, so a frame's recipe can leave it out and still follow the same literals. It is proven by its hash like any other.
+- **That stops when the first bytes can be unpacked.** From then on the disk has work anyway, and a slow one needs its time for a sweep. By unicast it therefore never begins.
+- **Reads are asked for in pieces of 128 KiB.** Linux follows a piece of advice only as far as the disk's read-ahead. So a frame's sources of 8 MiB had been read ahead for their first MiB alone.
+- **Hashing from the cache, and gathering, ask 4 MiB ahead.**
+
+Pieces take their room earlier, beside the rows. The rows are no longer than the pieces that have literals, so the whole is no more than before.
+
+## Not built
+
+| Design | Why not |
+|---|---|
+| Read a patch's sources into the cache while it arrives | A console's cache holds a third of this game's |
+| Read long copies past the cache | It takes a third of the processor's time, but a hard disk would read those files again to hash them |
+| Hash long files before they move | It would gain about 0.3 s here |
+| Carry one survey's findings to the next | All the looks, with their searches of the manifest, are about 0.7 s |
