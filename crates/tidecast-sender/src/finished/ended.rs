@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use tidecast_wire::ids::Name;
 use tidecast_wire::message::Measurements;
-use tidecast_wire::reception::Obstacle;
+use tidecast_wire::reception::Slowness;
 
 use super::record::Record;
 use crate::census::ByRoute;
@@ -25,9 +25,9 @@ pub struct Ended {
     pub bare_bytes: u64,
     /// The rate of its line, or 0 if it never learnt that.
     pub line_bps: u64,
-    /// What kept multicast from it.
+    /// What most held it back, if anything did.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub obstacle: Option<Obstacle>,
+    pub cause: Option<Slowness>,
 }
 
 impl Ended {
@@ -40,7 +40,7 @@ impl Ended {
             bytes: record.bytes,
             bare_bytes: record.bytes.total().min(title_bytes),
             line_bps: report.line_bps,
-            obstacle: report.obstacle,
+            cause: report.cause,
         }
     }
 }

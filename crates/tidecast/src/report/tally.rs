@@ -140,7 +140,7 @@ impl Downloads {
         let Some(stretch) = stretch(download) else { return };
         self.stretches.add(stretch, 1.0);
         if stretch > SLOW {
-            let cause = download.obstacle.map_or(NO_CAUSE.into(), |it| it.to_string());
+            let cause = download.cause.map_or(NO_CAUSE.into(), |it| it.to_string());
             *self.causes.entry(cause).or_default() += 1;
         }
     }
@@ -169,7 +169,7 @@ fn stretch(download: &Ended) -> Option<f64> {
 #[cfg(test)]
 mod tests {
     use tidecast_sender::census::ByRoute;
-    use tidecast_wire::reception::Obstacle;
+    use tidecast_wire::reception::Slowness;
 
     use super::*;
 
@@ -183,7 +183,7 @@ mod tests {
             bytes,
             bare_bytes: 10_000_000,
             line_bps: 8_000_000,
-            obstacle: (bytes.relay > 0).then_some(Obstacle::Firewall),
+            cause: (bytes.relay > 0).then_some(Slowness::Unicast),
         };
         LogEntry::Download { at, download }
     }
@@ -210,7 +210,7 @@ mod tests {
         }
         let Figures { all, routes, links } = tally.figures();
         assert_eq!((all.downloads, all.slow, routes["channel"].downloads), (3, 1, 2));
-        assert_eq!(all.causes[0].cause, Obstacle::Firewall.to_string());
+        assert_eq!(all.causes[0].cause, Slowness::Unicast.to_string());
         assert!((routes["relay"].stretch.as_ref().unwrap().p50 - 2.0).abs() < 0.01);
         let rows = links.iter().map(|it| (it.name.as_str(), it.peak_bps, it.unicast_peak_bps));
         let expected =
