@@ -23,6 +23,20 @@ That moves a late host's burst to its consoles' sockets, which hold 130 ms of a 
 
 What a whole console's socket still loses is counted for that console. A run is void if whole consoles lose over 0.1% of their own packets, however many the rest of the crowd had.
 
+## Stubs
+
+We expected TCP to be enough. On three virtual machines, whole consoles were then 0.43 slower than their twins, with no packet dropped. The path between two such machines carried only about 1.3 Gbit/s, and less while a hypervisor took time, where the sender had up to 2.1. So packets queued for up to 2.6 s, and consoles took that for a silent channel and left it. Cubic in place of BBR filled the same queue.
+
+| Option | Verdict |
+|---|---|
+| Tell whole consoles how far their packets are complete, as summary consoles are told | It needs a hook in the shipped library, and a queue that grows is late in the end all the same |
+| Keep each sender's host under 0.5 Gbit/s | Three hundred whole consoles would all have the slowest lines, and witnesses alone take that much for 39 hosts |
+| **Send 45 bytes of each packet, and make it again** | Built |
+
+A channel packet follows from its key, its number and the published object, which is how the lab checks it. So an edge's host passes on its key log, and of each packet only the first 29 bytes and the authentication tag. The other host makes the packet again, and uses it only if it seals to that tag. A wrong packet therefore never turns into a right one: it is dropped and counted, and the checker reports it at its source. Forged packets go whole.
+
+The price is that every host imports the objects, also one that has only summary consoles.
+
 ## Access links
 
 | Design | Cost for 7,700 links that each carry 2 Gbit/s, estimated | Verdict |
@@ -53,4 +67,4 @@ A report now gives each crowd's p99 beside that of a fluid schedule for the same
 
 A 48 GB build takes four hours on 25 Mbit/s, and `time_left` hid the costs of a start. So each of the five builds goes to one band of lines, and is as long as those can fetch in 4 to 10 minutes. An access link then carries about 2 Gbit/s of channels, where five builds for all lines would take 5.
 
-Most whole consoles have slow lines, since a sender's host sends their packets to each of their hosts. There are 192 relays where the target needs about 3,300, as each is a process on an edge's host.
+Most whole consoles have slow lines, to save cores. There are 192 relays where the target needs about 3,300, as each is a process on an edge's host.

@@ -27,6 +27,15 @@ Edges of 0.6 rank by channel, so during an upgrade each edge might wait for anot
 
 One thread at the lowest priority reads what the edge sends, and then what it stands by for, in order. It rests for as long as it reads, stops at what fits in memory, and reads it all again every five minutes, since pages that nothing reads are evicted first. It also loads each generation's checks, without which the first row of each waits for a thread.
 
+On a virtual machine, three edges each had their own copy of 2 GB, and began with empty page caches. The sender was killed while 40 consoles took about 3 Gbit/s of channels. These are single runs, and the second is of a development build.
+
+| | Longest gap | Back at their rates, at most | Their p99 stretch |
+|---|---|---|---|
+| Whole titles | 0.43 s, with 2 MB read from the disk after the kill | 0.8 s | 1.25 |
+| Before, with only that edge's share of the channels lost | 0.95 s | 0.5 s | 1.33 |
+
+**Not done.** A title is warmed only once it is wanted. In that run its first sender waited for the disk in the first second, and passed the channels on. A title under embargo should be dealt and warmed before its release.
+
 ## Shedding
 
 An edge that is short of CPU gives up half of its channels each second, and stops once it keeps up. Any impaired edge now waits until members know the standby, which is at once for one named with the channel, and otherwise after 15 s. It does not wait if its sends are refused, its disk is bad, no console hears it, or it misses three quarters of its time.

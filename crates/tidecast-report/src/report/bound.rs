@@ -116,8 +116,9 @@ fn schedule(
     weights: &[f64],
 ) -> (Vec<f64>, bool) {
     let limit_s = seconds(scenario.time_limit);
-    // One that can't finish is given the whole run.
-    let mut ends = Vec::from_iter(takers.iter().map(|taker| limit_s.max(taker.from_s)));
+    // One that can't finish is given the whole run, or what its own line needs.
+    let mut ends =
+        Vec::from_iter(takers.iter().map(|it| limit_s.max(it.from_s + it.bits / it.rate_bps)));
     let (mut running, mut arrived, mut has_filled) = (Vec::<(usize, f64)>::new(), 0, false);
     let (mut now, mut streams) = (0.0_f64, BTreeMap::<usize, Claim>::new());
     while now < limit_s && (arrived < takers.len() || !running.is_empty()) {
