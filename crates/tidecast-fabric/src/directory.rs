@@ -7,6 +7,8 @@ use std::net::{Ipv4Addr, SocketAddrV4};
 use std::num::NonZeroU16;
 use std::ops::Range;
 
+use rustc_hash::FxHashSet;
+
 use crate::Topology;
 
 /// Consoles are in 10.0.0.0/7. Each has two addresses, and a move takes it to the other.
@@ -28,8 +30,10 @@ pub(crate) struct Directory {
 impl Directory {
     /// `hosts` are those for plain lines and those for summarised ones, each with its weight.
     pub fn new(topology: &Topology, hosts: [Vec<(u16, NonZeroU16)>; 2]) -> Self {
-        // Lines under summarised links are dealt a link at a time, below.
+        // Lines under summarised links are dealt a link at a time, below, and relays' lines go where their relays are.
+        let relays = FxHashSet::from_iter(topology.relays.iter().chain(&topology.more_relay_lines));
         let class = |line| match topology.summarised_link_of(line) {
+            None if relays.contains(&line) => 3,
             None => usize::from(topology.is_summarised(line)),
             Some(_) => 2,
         };
@@ -37,7 +41,7 @@ impl Directory {
             let lines = (0..topology.lines.len() as u32).filter(|&line| class(line) == of);
             host_of_each(lines.count(), &hosts[of.min(1)])
         });
-        let mut hosts = [plain, summarised, Vec::new()].map(Vec::into_iter);
+        let mut hosts = [plain, summarised, Vec::new(), Vec::new()].map(Vec::into_iter);
         let mut under = vec![Vec::new(); topology.links.len()];
         (0u32..)
             .zip(&topology.lines)
@@ -179,6 +183,16 @@ mod tests {
             let parents = directory.lines_on(host).map(|line| topology.packet_link_of(line));
             assert_eq!(Vec::from_iter(parents), [1 + host as u32 / 2; 350]);
         }
+    }
+
+    #[test]
+    fn relays_lines_take_no_consoles_places() {
+        let mut topology = Topology::simple(1, 1_000_000);
+        topology.lines.truncate(1000);
+        topology.relays.extend(10..1000);
+        let hosts = (1..3).map(|host| (host, NonZeroU16::MIN)).collect();
+        let directory = Directory::new(&topology, [hosts, Vec::new()]);
+        assert_eq!((0..10).filter(|&line| directory.host(line) == 1).count(), 5);
     }
 
     #[test]

@@ -125,6 +125,9 @@ impl PrecodedFile {
     pub fn warm(&self, generation: Generation) -> io::Result<()> {
         self.precoder();
         self.kept_checks(generation, Wait::ForDisk)?;
+        if self.is_in_memory {
+            return Ok(());
+        }
         let mut buffer = vec![0; ROWS_AT_ONCE * ROW_BYTES];
         let (start, end) =
             (precoded_offset(&self.layout, generation), self.checks_offset(generation));

@@ -33,6 +33,8 @@ use crate::{Fabric, Health};
 /// How often a host repeats what it is interested in, and how long that is believed.
 const INTEREST_INTERVAL: Nanos = 500 * MILLISECOND;
 const INTEREST_LIFE: Nanos = 5 * SECOND;
+/// An edge judges its load by how long datagrams have waited for it, so a late host's are not dated further back.
+const LONGEST_BACKDATING: Nanos = 10 * MILLISECOND;
 
 pub(super) struct Switch {
     fabric: Arc<Fabric>,
@@ -271,7 +273,8 @@ impl Switch {
             match (self.fabric.host_of_edge(packet.edge), packet.link) {
                 (host, _) if host != self.host => self.peers.unicast_up(host, packet),
                 (_, link) if link == ends_below => {
-                    self.edges.deliver(packet.edge, packet.from, packet.moment.at, &packet.payload)
+                    let arrived = packet.moment.at.max(now.saturating_sub(LONGEST_BACKDATING));
+                    self.edges.deliver(packet.edge, packet.from, arrived, &packet.payload)
                 }
                 // It came from a line that is not below its relay.
                 (_, None) => self.health.unroutable += 1,
