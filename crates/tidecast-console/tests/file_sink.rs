@@ -102,7 +102,7 @@ fn a_finished_copy_is_not_fetched_again_unless_it_is_wrong() {
     for length in [1, BLOCK, 2 * BLOCK] {
         let fixture = Fixture::new(length);
         let all = fixture.complete();
-        assert_eq!(fixture.complete(), []);
+        assert_eq!(fixture.complete(), [0; 0]);
         fs::write(fixture.path("game.bin"), vec![7; length]).unwrap();
         assert_eq!(fixture.complete(), all);
     }
@@ -486,7 +486,7 @@ fn a_cancel_does_not_wait_for_the_last_check_and_keeps_every_block() {
         matches!(sink.confirm(), Err(SinkError::Io(it)) if it.kind() == ErrorKind::Interrupted)
     );
     drop(sink);
-    assert_eq!(fixture.complete(), []);
+    assert_eq!(fixture.complete(), [0; 0]);
 }
 
 proptest! {

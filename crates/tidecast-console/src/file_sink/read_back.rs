@@ -115,7 +115,7 @@ mod tests {
     fn another_program_never_has_to_wait_to_open_the_partial_file() {
         let open =
             |path: &Path| File::options().read(true).custom_flags(libc::O_NONBLOCK).open(path);
-        assert_eq!(lacking_after(|_, path| (idle(), open(path).unwrap())), []);
+        assert_eq!(lacking_after(|_, path| (idle(), open(path).unwrap())), [0; 0]);
     }
 
     #[test]
