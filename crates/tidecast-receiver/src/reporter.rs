@@ -1,6 +1,6 @@
 //! When a console reports to its edge.
 //!
-//! A report is the console's heartbeat. It goes at a calm pace while a channel delivers, and at a
+//! A report is the console's heartbeat. It goes at a calm pace while a channel or a relay delivers, and at a
 //! prompt one otherwise. The edge sends a new key just before one is due, or else in answer to it.
 //! An edge with a crowd offers each member a slot for its keys. One that takes it reports when they come.
 
@@ -37,6 +37,8 @@ pub(crate) struct Reporter {
     next_report: Time,
     /// The end of the keys about which the edge was last checked on.
     nudged_for: Time,
+    /// When it made the request for tickets that has had no answer.
+    asked: Option<Time>,
     link_news: LinkNews,
     pub rng: SmallRng,
 }
@@ -52,6 +54,7 @@ impl Reporter {
             has_moved: false,
             next_report: now,
             nudged_for: now,
+            asked: None,
             link_news: LinkNews::default(),
             rng: SmallRng::seed_from_u64(seed),
         }
@@ -118,6 +121,12 @@ impl Reporter {
         {
             self.next_report = now;
         }
+        // So does that of a relay's home with its request for tickets. Such homes would otherwise be most of an edge's load.
+        let asked = transfer.fetches.sources.question(now).map(|(since, _)| since);
+        let is_asking = std::mem::replace(&mut self.asked, asked) < asked;
+        if is_asking && transfer.is_relayed(now) && self.next_report - now < CALM_REPORTS / 2 {
+            self.next_report = now;
+        }
         let was_jammed = self.told.is_some_and(|told| told.jammed);
         if now >= self.next_report
             || was_jammed != transfer.breaker.is_open()
@@ -157,6 +166,8 @@ impl Reporter {
         let before = std::mem::replace(&mut self.packets, (heard, lost));
         let is_clean = lost.saturating_sub(before.1) * SLOT_LOSS_ONE_IN < heard - before.0;
         let (interval, spread) = match self.key_slot {
+            // The request for tickets should come first.
+            _ if !is_calm && transfer.is_relayed(now) => (CALM_REPORTS, 1.04..1.06),
             _ if !is_calm => (PROMPT_REPORTS, 0.95..1.05),
             // The key should come first.
             Some(_) if is_clean && latest.is_some() && !transfer.breaker.is_open() => {

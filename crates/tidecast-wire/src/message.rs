@@ -54,7 +54,7 @@ pub const MAX_SOURCES: usize = 5;
 pub const NAMED_REPEATERS: usize = 3;
 /// A console that has waited this long for a block is told to wait, rather than left in silence.
 pub const TOO_LONG: Duration = Duration::from_millis(5500);
-/// The time between reports of a console that no channel brings anything.
+/// The time between reports of a console that no channel or relay brings anything.
 pub const PROMPT_REPORTS: Duration = Duration::from_secs(2);
 /// The time between any other's. An edge must notice a silent console in time to keep promise 3.
 pub const CALM_REPORTS: Duration = Duration::from_secs(5);

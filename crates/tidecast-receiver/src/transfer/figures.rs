@@ -15,6 +15,7 @@ use crate::event::{Event, PathEstimate, Progress, TimeSpent};
 use crate::membership::Channel;
 use crate::outbox::Outbox;
 use crate::policy::{LineUse, Wanted};
+use crate::stall::PATIENCE;
 use crate::tuning::{FULL, SILENCE};
 use crate::ways::Yield;
 
@@ -35,6 +36,16 @@ impl Transfer {
             hash_bytes: self.account.hash_bytes,
             channels: self.membership.granted().map_or(0, Channel::delivering),
         }
+    }
+
+    /// Whether a relay is bringing it blocks.
+    pub fn is_relayed(&self, now: Time) -> bool {
+        #[cfg(feature = "summaries")]
+        if let Some(script) = &self.script {
+            return script.is_relayed();
+        }
+        let is_fed = self.fetches.last_piece().is_some_and(|at| now - at < PATIENCE);
+        is_fed && self.fetches.sources.is_accepted()
     }
 
     pub fn measurements(&self, now: Time) -> Measurements {

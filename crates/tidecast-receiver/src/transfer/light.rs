@@ -202,6 +202,10 @@ impl Transfer {
 }
 
 impl Script {
+    pub(super) fn is_relayed(&self) -> bool {
+        self.supply.is_some_and(|supply| supply.is_relay)
+    }
+
     pub(super) fn progress(&self, transfer: &Transfer) -> Progress {
         let total_bytes = transfer.layout.length();
         let received_bytes = total_bytes.saturating_sub(self.light.lacks);
