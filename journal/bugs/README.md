@@ -622,3 +622,4 @@ Each entry says how a bug showed, what caused it, what was tried and what the fi
 | [1880](bug-1880-save-was-appended-to.md) | On another user's exFAT, a save got a build's bytes after its own |
 | [1861](bug-1861-old-edges-ignored-new-probes.md) | Edges of 0.6 ignored newer consoles' probes |
 | [1862](bug-1862-holders-heard-late-of-a-jams-end.md) | Holders of passes heard late that a jam had ended |
+| [1863](bug-1863-kept-place-went-to-a-holder.md) | A place that was kept for a home with no data went to a holder |

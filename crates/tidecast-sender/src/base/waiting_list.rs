@@ -37,6 +37,9 @@ pub struct WaitingList {
     by_second: BTreeMap<u64, Ranks>,
     /// Until when a place is kept from those with data, for a console that has none and may be asking other edges.
     kept_until: Time,
+    /// Consoles with data that were told to come in this second and the one before, and may be about to take places.
+    invited: [u64; 2],
+    second: u64,
 }
 
 impl WaitingList {
@@ -63,14 +66,25 @@ impl WaitingList {
         Availability::Full(turn - now)
     }
 
+    /// Notes that a console has been told to come.
+    pub fn invite(&mut self, now: Time, probe: Probe) {
+        self.forget_past_turns(now);
+        self.invited[0] += u64::from(probe.has_data);
+    }
+
     /// How many consoles are waiting that should have a place before this one.
     pub fn ahead_of(&mut self, now: Time, probe: Probe) -> u64 {
         self.forget_past_turns(now);
-        let kept = u64::from(probe.has_data && now < self.kept_until);
-        self.waiting[rank(probe) + 1..].iter().sum::<u64>().max(kept)
+        let is_kept = probe.has_data && now < self.kept_until;
+        let higher = self.waiting[rank(probe) + 1..].iter().sum::<u64>();
+        if is_kept { higher.max(1) + self.invited.iter().sum::<u64>() } else { higher }
     }
 
     fn forget_past_turns(&mut self, now: Time) {
+        for _ in (self.second..now.0.as_secs()).take(self.invited.len()) {
+            self.invited = [0, self.invited[0]];
+        }
+        self.second = self.second.max(now.0.as_secs());
         while let Some(past) = self.by_second.first_entry().filter(|it| *it.key() < now.0.as_secs())
         {
             self.waiting.iter_mut().zip(past.remove()).for_each(|(all, gone)| *all -= gone);
@@ -128,6 +142,15 @@ mod tests {
                 (0, TURN)
             );
         }
+    }
+
+    #[test]
+    fn a_place_that_is_kept_is_not_promised_to_two_consoles_with_data() {
+        let (mut list, holder) = (WaitingList::default(), Probe::OF_PATH);
+        wait(&mut list, START, Probe::default());
+        list.invite(START, holder);
+        let ahead = [0, 1, 2].map(|it| list.ahead_of(START + Duration::from_secs(it), holder));
+        assert_eq!(ahead, [2, 2, 1]);
     }
 
     #[test]

@@ -370,6 +370,7 @@ impl<S: Service> Server<S> {
         } else if lacks_time || self.newcomers.is_full(probe.has_data) {
             self.newcomers.gap()
         } else {
+            waiting_list.invite(moment.now, probe);
             return said;
         };
         waiting_list.turn_away(moment.now, probe, self.shard, gap)
