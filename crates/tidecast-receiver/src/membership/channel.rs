@@ -36,7 +36,7 @@ use super::sources::Sources;
 use crate::event::Event;
 use crate::outbox::Outbox;
 use crate::path::{Arrival, Gateway};
-use crate::routes::Target;
+use crate::routes::{Target, probed_layer};
 use crate::tuning::{DOUBT, HEAVY_LOSS, LEAST_STEP, RETRY, SILENCE, SLOW_LEAVE};
 
 /// What a channel's packets turn out to be.
@@ -333,15 +333,16 @@ impl Channel {
         self.joined().filter(|layer| layer.heard.is_some()).map(|layer| layer.rate_bps).sum()
     }
 
-    /// The layer with which other routes are probed.
-    pub fn lowest_layer(&self, is_next_open: bool) -> Target {
-        let rate_bps = self.plan.rate_bps(&self.layout, 0).max(1);
-        let packet_interval = time_to_send(self.layout.packet_bits(), rate_bps);
+    /// The lowest `open` layer that can show within a second whether another route works.
+    pub fn probe_target(&self, open: LayerSet) -> Target {
+        let layer = probed_layer(&self.layout, &self.plan, open);
+        let rate_bps = self.plan.rate_bps(&self.layout, layer).max(1);
+        let has_next = open.contains(layer + 1) && self.layers.len() > usize::from(layer) + 1;
         Target {
-            group: layer_group(self.group, 0),
+            group: layer_group(self.group, layer),
             sources: self.sources.joined().to_vec(),
-            packet_interval,
-            next_group: (is_next_open && self.layers.len() > 1).then(|| layer_group(self.group, 1)),
+            packet_interval: time_to_send(self.layout.packet_bits(), rate_bps),
+            next_group: has_next.then(|| layer_group(self.group, layer + 1)),
         }
     }
 

@@ -18,7 +18,7 @@ const SLOWEST_JOIN: Duration = Duration::from_secs(4);
 pub(crate) struct Gateway {
     /// Whether leaves take effect at once, if that has shown.
     pub leaves_fast: Option<bool>,
-    /// Whether the sender has just paused, which relieves a line as a leave does.
+    /// Whether the sender has just paused or a link is full. The relief that follows is like a leave's.
     pub is_masked: bool,
     /// How long the last three joins took, the latest first, and when that one was made.
     join_delays: [Duration; 3],

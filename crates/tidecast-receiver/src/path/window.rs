@@ -127,6 +127,11 @@ impl<'a> Window<'a> {
         self.samples.iter().any(|sample| sample.link_queue > 0.0 || sample.link_loss > 0.0)
     }
 
+    /// The share of packets that has been put down to links.
+    pub fn link_loss(&self) -> f64 {
+        self.samples.iter().map(|sample| sample.link_loss).sum::<f64>() / self.len().max(1) as f64
+    }
+
     /// Seconds of queue at its shortest and at its longest.
     pub fn queue_range(&self) -> (f64, f64) {
         let queues = self.samples.iter().map(|sample| sample.queue(self.base));

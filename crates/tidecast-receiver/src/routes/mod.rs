@@ -24,7 +24,7 @@ use tidecast_wire::time::Time;
 use self::candidate::Candidate;
 pub(crate) use self::choice::{Reception, Switch};
 use self::meter::Meter;
-pub(crate) use self::probe::Target;
+pub(crate) use self::probe::{Target, probed_layer};
 use crate::event::{Event, Route};
 use crate::outbox::Outbox;
 use crate::path::Gateway;

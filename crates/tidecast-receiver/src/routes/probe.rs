@@ -1,4 +1,4 @@
-//! Finds out, with the slowest layers, whether a route delivers, and whether a repeater obeys a leave.
+//! Finds out, with two slow layers, whether a route delivers, and whether a repeater obeys a leave.
 //!
 //! A console sets its rate by leaving layers. Linux's own AMT relay goes on sending them for minutes,
 //! so one climb through it would fill the line for as long. A probe therefore joins two layers and
@@ -7,11 +7,25 @@
 use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
+use tidecast_wire::catalogue::{LayerIndex, Plan};
+use tidecast_wire::layer_set::LayerSet;
+use tidecast_wire::layout::Layout;
 use tidecast_wire::time::Time;
 
-use crate::tuning::SAMPLE;
+use crate::tuning::{FEWEST_PACKETS, SAMPLE};
 
-/// A channel's lowest layer.
+/// The first of the two layers that a probe takes. Lower ones may send only a packet a second.
+pub(crate) fn probed_layer(layout: &Layout, plan: &Plan, open: LayerSet) -> LayerIndex {
+    let least_bps = FEWEST_PACKETS as u64 * layout.packet_bits();
+    let is_fit = |layer: &LayerIndex| {
+        open.contains(*layer)
+            && open.contains(layer + 1)
+            && plan.rate_bps(layout, *layer) >= least_bps
+    };
+    (0..plan.ordinary_layers() / 2).find(is_fit).unwrap_or(0)
+}
+
+/// The layers to probe with.
 #[derive(Clone, PartialEq)]
 pub(crate) struct Target {
     pub group: SocketAddr,

@@ -115,7 +115,7 @@ impl Transfer {
         Some(Reception {
             now,
             clock: self.route_clock(now),
-            target: channel.lowest_layer(self.status.open(channel.index).contains(1)),
+            target: channel.probe_target(self.status.open(channel.index)),
             silence: channel.silence(heard_until).saturating_sub(usual_gap),
             is_given_up: self.rate.is_silent()
                 && channel.silence(heard_until) > self.gateway.patience() + usual_gap,

@@ -11,6 +11,7 @@ use crate::membership::Channel;
 use crate::outbox::{Command, Outbox};
 use crate::path::LineMemory;
 use crate::policy::{Conditions, HeadStart, Menu, Supply, Turn, Wanted, is_small};
+use crate::routes::probed_layer;
 use crate::tuning::{FEWEST_PACKETS, HASH_SHARE, MARGIN, SILENCE};
 
 impl Transfer {
@@ -82,7 +83,8 @@ impl Transfer {
         let reach_bps = if self.routes.takes_layers() { reach_bps } else { 1.0 };
         // A probe of a repeater takes two layers.
         let probed = if self.routes.knows_repeater() {
-            self.membership.plan().layers.len().min(2)
+            let plan = self.membership.plan();
+            plan.layers.len().min(usize::from(probed_layer(&self.layout, plan, menu.open())) + 2)
         } else {
             0
         };
@@ -213,7 +215,7 @@ impl Transfer {
         let loss =
             if self.rate.is_stuck() { 1.0 } else { self.monitor.since(now - 2 * SILENCE).loss() };
         channel.watch(now, (heard_until, awake_since), (&mut self.gateway, loss), outbox);
-        self.gateway.is_masked = self.pauses.is_recent(now);
+        self.gateway.is_masked = self.pauses.is_recent(now) || self.links.is_full();
         let are_groups_stuck = self.routes.current() == Route::Native
             && home.old_querier.is_some_and(|since| !self.gateway.has_joined_since(since));
         let held = self.rate.layers();

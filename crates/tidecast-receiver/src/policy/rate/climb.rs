@@ -187,7 +187,7 @@ impl RateController {
     pub(super) fn take_step(&mut self, mut climb: Climb, mut layers: LayerSet) {
         let best_bps = (1.0 + PROBE_STEP.1) * self.beliefs.line_bps;
         if self.menu.leave_delay > 0.0
-            && self.rate() < FULL * self.beliefs.line_bps
+            && self.rate() < (1.0 - PROBE_STEP.0) * self.beliefs.line_bps
             && self.menu.rate(layers) > best_bps
         {
             let least_bps = (1.0 + LEAST_STEP) * self.rate().max(climb.origin_bps);
@@ -196,7 +196,7 @@ impl RateController {
         // The line is likely to have no more than that, and a leap past it would last as long as its leave.
         let passed = self.rate()..self.menu.rate(layers);
         if self.menu.leave_delay > 0.0 && passed.contains(&(FULL * self.beliefs.line_bps)) {
-            climb.step = LEAST_STEP;
+            climb.step = PROBE_STEP.1 / STEP_GAIN;
         }
         let gentler = match self.menu.leave_delay == 0.0 {
             true => self.quick_swap(climb, layers),

@@ -230,6 +230,10 @@ impl RateController {
         match outcome {
             Some(Outcome::Cured) => self.cured(drain, view, gateway),
             Some(Outcome::Delay(_)) => self.accept_loss(0.0, drain),
+            // Only the loss at half of the line can show whether another download causes it.
+            Some(Outcome::Loss(loss)) if view.is_policed() && loss < HEAVY_LOSS / 2.0 => {
+                self.share()
+            }
             Some(Outcome::Loss(loss)) => self.accept_loss(loss, drain),
             // The layers that it left may still be on the line.
             Some(Outcome::Worse(_))
@@ -278,7 +282,7 @@ impl RateController {
         }
         // A loss that it did not cause may have been the sender's stall.
         let has_queue = self.gauge().queued(&view.samples) >= LOSS || drain.congestion.queue > 0.0;
-        self.beliefs.cured(self.now, is_own && !has_queue);
+        self.beliefs.cured(self.now, (is_own || self.beliefs.is_policed) && !has_queue);
         // A shared link that a rise overflows can leave less than the line carried two steps
         // before. That has measured nothing, so it climbs again.
         let is_short =

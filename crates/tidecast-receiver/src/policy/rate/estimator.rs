@@ -36,11 +36,15 @@ pub(super) struct Beliefs {
     /// What the line loses at any rate.
     pub own_loss: f64,
     own_loss_doubt: Doubt,
+    /// When it last carried all that was available, and lost next to nothing.
+    lossless_at: Option<Time>,
     /// Whether the last limit showed as loss alone.
     pub is_policed: bool,
     /// Cuts since the line was last calm for long, and when the last of them was.
     pub cuts: u32,
     pub cut_at: Time,
+    /// What was available before the first of them.
+    pub uncut_bps: f64,
     pub rival: Rival,
 }
 
@@ -58,6 +62,11 @@ pub(super) enum Limit {
 impl Beliefs {
     pub fn has_slowed(&self) -> bool {
         self.available_bps < self.line_bps * (1.0 - PROBE_STEP.0)
+    }
+
+    /// Whether loss is so new to the line that something else is the likelier cause.
+    pub fn was_lossless(&self, now: Time) -> bool {
+        self.lossless_at.is_some_and(|at| now - at < 8 * DOUBT)
     }
 
     /// What an overload leaves the console, once the steady flows that it crowded out have theirs back.
@@ -99,6 +108,7 @@ impl Estimator {
             is_recalled: true,
             alone_bps: rate_bps / (1.0 - memory.loss()),
             bucket: memory.bucket(),
+            lossless_at: (memory.loss() == 0.0).then_some(now),
             is_policed: memory.is_policed,
             cut_at: now,
             ..Beliefs::default()
@@ -208,8 +218,11 @@ impl Estimator {
         beliefs.is_policed &= rate_bps < (1.0 + PROBE_STEP.0) * beliefs.line_bps;
     }
 
-    /// The line has carried `rate_bps` with no queue for seconds.
-    pub fn stayed_calm(&mut self, now: Time, rate_bps: f64) {
+    /// The line has carried `rate_bps` with no queue for seconds, in which it had this `loss`.
+    pub fn stayed_calm(&mut self, now: Time, rate_bps: f64, loss: f64) {
+        if loss < LOSS / 4.0 {
+            self.beliefs.lossless_at = Some(now);
+        }
         self.carried(now, self.available_bps);
         self.beliefs.is_recalled &= rate_bps < FULL * self.line_bps;
         (self.beliefs.cuts, self.beliefs.is_alone_rough) = (0, false);
@@ -229,6 +242,9 @@ impl Estimator {
     }
 
     pub fn count_cuts(&mut self, now: Time, cuts: u32) {
+        if self.cuts == 0 || cuts == 1 {
+            self.beliefs.uncut_bps = self.available_bps;
+        }
         (self.beliefs.cuts, self.beliefs.cut_at) = (cuts, now);
     }
 

@@ -85,8 +85,10 @@ impl Gauge {
         let throughput_bps = window.throughput() * self.packet_bits / (1.0 - own_loss);
         let carried = (throughput_bps / self.rate_bps.max(1.0)).clamp(0.01, 1.0);
         let is_queued = self.queued(window) > MOSTLY;
+        // A line that is overfull has carried only what came, whatever links had dropped before it.
+        let unlost = if carried < 1.0 - LOSS { 1.0 - window.link_loss() } else { 1.0 };
         Congestion {
-            carried_bps: carried * self.rate_bps,
+            carried_bps: unlost * carried * self.rate_bps,
             carried,
             queue: if is_queued { window.queue().max(self.threshold()) } else { 0.0 },
             loss: self.loss(window),

@@ -63,6 +63,8 @@ impl Probing {
             _ if beliefs.limit == Limit::Met && self.is_crowded => PROBE_LEAP,
             (true, true) if beliefs.available_bps < FULL * FULL * beliefs.line_bps => PROBE_LEAP,
             (true, true) => PROBE_STEP.1,
+            (true, false) if beliefs.available_bps < LEAST_SHARE * beliefs.line_bps => PROBE_LEAP,
+            (true, false) if beliefs.available_bps < FULL * FULL * beliefs.line_bps => PROBE_STEP.1,
             (false, _) if beliefs.limit == Limit::Unmet => DOUBLING,
             (true, false) | (false, true) => PROBE_STEP.0,
             (false, false) => LEAST_STEP,

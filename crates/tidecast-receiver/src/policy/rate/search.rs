@@ -214,6 +214,7 @@ impl RateController {
             view.gauge.is_long(search.last) && search.start.is_none_or(|it| it.loss == 0.0);
         // It takes a whole line only once it has seen that empty, which also times its leaves.
         let is_shared = is_long && !search.is_alone(search.line_bps(true));
+        self.beliefs.set_policed(is_policed || self.beliefs.is_policed);
         match is_policed || is_shared {
             true => self.conclude(search, !is_policed, false),
             false => self.pause(search, view),
@@ -286,9 +287,6 @@ impl RateController {
         let Some(start) = start.filter(|_| !was_busy && search.is_alone(line_bps)) else {
             return self.share();
         };
-        if !start.was_lossless {
-            self.beliefs.rival_mut().suspected_until = self.now + DOUBT;
-        }
         if start.loss > 0.0 {
             self.beliefs.accept_loss(self.now + 3 * DOUBT, start.loss);
             last.carried_bps /= 1.0 - start.loss;

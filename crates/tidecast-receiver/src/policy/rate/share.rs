@@ -278,9 +278,13 @@ impl RateController {
         }
     }
 
-    /// The other download is still there if the whole line loses more than half of it did.
+    /// The other download is still there if the whole line loses more than it did alone, or than half of it did.
     fn review_policed_lull(&mut self, view: &View<'_>) {
-        let shared = view.samples.before(self.changed).last(ROUND);
+        let shared = view
+            .samples
+            .before(self.changed)
+            .last(ROUND)
+            .filter(|_| !view.beliefs.was_lossless(self.now));
         let tried = view.samples.since(self.changed);
         let (shared_loss, loss) = (shared.map_or(0.0, |it| it.whole_loss()), tried.whole_loss());
         // BBR ignores loss, and so causes much of it at any rate.
@@ -289,6 +293,10 @@ impl RateController {
             self.beliefs.rival_mut().had_not_paused();
             self.keep_half();
         } else if view.is_settled && view.heard > 2 * STEADY_SPAN {
+            let own_loss = shared_loss.min(loss) - view.gauge.own_loss;
+            if own_loss > LOSS / 8.0 {
+                self.beliefs.accept_loss(self.now, own_loss);
+            }
             self.end_sharing();
         }
     }

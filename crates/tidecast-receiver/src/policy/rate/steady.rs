@@ -29,12 +29,13 @@ impl RateController {
         // A policer loses nothing under its rate, unless another download keeps trying for more.
         let keeps_losing =
             |it: Window<'_>| it.halves().iter().all(|it| gauge.is_lossy(it, LOSS / 4.0));
-        if now < self.beliefs.rival.suspected_until
-            && view.is_policed()
-            && clear.last(STEADY_SPAN).is_some_and(keeps_losing)
-        {
-            self.beliefs.rival_mut().suspected_until = now;
-            let whole_bps = self.beliefs.available_bps.max(self.beliefs.line_bps);
+        let lossy = clear
+            .last(if view.is_crowded { ROUND } else { STEADY_SPAN })
+            .filter(|it| keeps_losing(*it));
+        let reading = lossy.filter(|_| view.is_policed()).map(|it| gauge.read(&it));
+        if let Some(reading) = reading.filter(|it| it.loss < LOSS) {
+            // If the loss is the console's own doing, this much has none.
+            let whole_bps = (1.0 - reading.loss - MARGIN) * self.beliefs.available_bps;
             self.beliefs.found_whole_line(whole_bps, self.beliefs.is_alone_rough);
             return self.share();
         }
@@ -42,9 +43,9 @@ impl RateController {
             return congestion.into_iter().for_each(|it| self.congested(it, view));
         }
         self.beliefs.doubt_loss(now);
-        let is_long = clear.last(RETRY / 2).is_some_and(|long| gauge.queued(&long) == 0.0);
-        if is_long && now - self.beliefs.cut_at > RETRY {
-            self.beliefs.stayed_calm(now, self.rate());
+        let long = clear.last(RETRY / 2).filter(|long| gauge.queued(long) == 0.0);
+        if let Some(long) = long.filter(|_| now - self.beliefs.cut_at > RETRY) {
+            self.beliefs.stayed_calm(now, self.rate(), long.whole_loss());
         }
         if now >= self.probing.next {
             self.probe();
@@ -68,7 +69,7 @@ impl RateController {
         let Self { beliefs, menu, .. } = self;
         let is_leap = menu.rate(layers) > (1.0 + GENTLE_STEP) * beliefs.line_bps.max(self.rate());
         let is_ending = 8.0 * (self.missing_bytes as f64) < DOUBT.as_secs_f64() * self.rate();
-        let is_at_limit = self.rate() < (1.0 + PROBE_STEP.0) * beliefs.line_bps;
+        let is_at_limit = (self.rate() / beliefs.line_bps - 1.0).abs() < PROBE_STEP.0;
         let is_sure = beliefs.limit == Limit::Confirmed
             && !beliefs.is_recalled
             && self.knows_line()
@@ -102,12 +103,16 @@ impl RateController {
             return self.share();
         }
         // Cuts converge beside a small steady flow, and another download takes up each one.
-        let is_losing = beliefs.cuts >= CUTS && beliefs.available_bps < FULL * beliefs.line_bps;
+        let is_losing = beliefs.cuts >= CUTS
+            && beliefs.available_bps < FULL * beliefs.uncut_bps.min(beliefs.line_bps);
         let is_held_back = self.is_held_back();
         // Below a crowded link each test by cutting takes many seconds.
         let is_likely = beliefs.rival.may_be_back(now) || view.is_crowded && beliefs.cuts > 0;
         let is_back = is_likely && congestion.carried > 1.0 - PROBE_STEP.0;
-        match congestion.queue > 0.0 && !is_sudden && (is_losing || is_held_back || is_back) {
+        match (congestion.queue > 0.0 || view.is_policed())
+            && !is_sudden
+            && (is_losing || is_held_back || is_back)
+        {
             true => self.share(),
             false => self.cut(congestion, Cause::Other, self.layers),
         }

@@ -17,8 +17,6 @@ pub(in crate::policy::rate) struct Rival {
     pub search: Doubt,
     /// Until when the first climb may prove to have met only what it left.
     pub may_hide_until: Time,
-    /// Until when loss behind a policer is put down to one, as there was some before the line was full.
-    pub suspected_until: Time,
     /// Whether it has kept a queue up since its last pause, though the console had given way.
     is_seen: bool,
     /// Whether any queue, however short, has stood since the console began to share.
