@@ -38,6 +38,7 @@ pub(super) struct Account {
     /// The time that each cause has held the download back, and the same of late.
     held_back: [Intake; Slowness::ALL.len()],
     lately: [Intake; Slowness::ALL.len()],
+    last_cause: Option<Slowness>,
 }
 
 /// What has come in some time.
@@ -88,7 +89,9 @@ impl Account {
         self.lately[standing.cause as usize].add(turn);
         let is_due = Duration::from_secs_f64(sum(&self.lately).seconds) >= RETRY;
         let lately = is_due.then(|| std::mem::take(&mut self.lately))?;
-        main_cause(&lately, self.line_bps(standing.line_bps))
+        // A start, or a change of route, is over sooner than two such spells.
+        let cause = main_cause(&lately, self.line_bps(standing.line_bps));
+        std::mem::replace(&mut self.last_cause, cause).filter(|last| Some(*last) == cause)
     }
 
     /// Leaves the time until the next review out.
@@ -245,7 +248,7 @@ mod tests {
             (30, 50, Slowness::OtherDownload),
         ];
         let (account, _, told) = play(&spells);
-        assert_eq!(told[..2], [Slowness::Outage, Slowness::OtherDownload]);
+        assert!(!told.is_empty() && told.iter().all(|it| *it == Slowness::OtherDownload));
         assert_eq!(account.slowness(25e6), Some(Slowness::OtherDownload));
     }
 }

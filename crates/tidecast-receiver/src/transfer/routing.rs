@@ -12,7 +12,7 @@ use super::Transfer;
 use crate::outbox::Outbox;
 use crate::policy::{Menu, RateController};
 use crate::routes::{Reception, Switch};
-use crate::tuning::{CAP_TEST, SAMPLE, SLOW_LEAVE};
+use crate::tuning::{CAP_TEST, HEAVY_LOSS, SAMPLE, SLOW_LEAVE};
 
 impl Transfer {
     pub(super) fn review_routes(&mut self, now: Time, menu: Menu, outbox: &mut Outbox) {
@@ -112,6 +112,11 @@ impl Transfer {
         let has_room = self.rate.leaves_line_to_unicast() && !self.rate.is_silent();
         let is_doubled = self.account.latest.is_doubled();
         let line_bps = if has_room || is_doubled { most_bps } else { self.lines.0.min(most_bps) };
+        // A link that drops little is not why layers bring a fraction of any line.
+        let is_starved =
+            self.rate.line_bps().is_some_and(|bps| bps < (1.0 - CAP_TEST) * self.lines.0);
+        let may_be_link =
+            self.links.is_full() && !(is_starved && self.links.part.loss < HEAVY_LOSS / 2.0);
         Some(Reception {
             now,
             clock: self.route_clock(now),
@@ -143,7 +148,7 @@ impl Transfer {
             spare_unicast: self.status.allows_bulk_unicast()
                 && !self.rate.follows_housemate()
                 && !self.breaker.blames_link()
-                && !self.links.is_full(),
+                && !may_be_link,
         })
     }
 }

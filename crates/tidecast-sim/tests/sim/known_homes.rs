@@ -107,6 +107,21 @@ fn a_start_with_slow_leaves_gives_a_game_no_lag() {
 }
 
 #[test]
+fn a_later_download_with_slow_leaves_gives_a_game_no_lag() {
+    let game = figures("game+slow-leave+queue=500+remembers").downloads[0].game.unwrap();
+    assert!(game.late_share == 0.0, "the game lagged: {game:?}");
+}
+
+#[test]
+fn a_wrong_memory_costs_a_download_only_seconds() {
+    for seed in 0..12 {
+        let [right, wrong] =
+            ["remembers", "misremembers"].map(|it| figures_in(it, seed).downloads[0].seconds);
+        assert!(wrong < right + 2.0, "{wrong} s for {right} s, in seed {seed}");
+    }
+}
+
+#[test]
 fn a_console_takes_only_what_a_video_leaves() {
     crate::chance::assert_fails_at_most((17, "the video"), 0..32, |seed| {
         let download = &figures_in("video+gb=0.2+scale=2", seed).downloads[0];

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use tidecast_fabric::LineKind;
+use tidecast_receiver::LineMemory;
 use tidecast_sim::{Fault, Mode, Scenario, Trouble, run};
 
 const LINE_BPS: u64 = 20_000_000;
@@ -11,26 +12,48 @@ const SECONDS: u64 = 20;
 
 /// What channels brought and what the line dropped, as shares of its full rate.
 fn received_and_dropped(line: LineKind) -> (f64, f64) {
+    start(line, None).0
+}
+
+/// The same for a console that has this `memory`, and what it remembers afterwards.
+fn start(line: LineKind, memory: Option<LineMemory>) -> ((f64, f64), Option<LineMemory>) {
     // The download begins at second 1.
     let mode = Mode::Measured { until: Duration::from_secs(1 + SECONDS) };
     let mut scenario = Scenario { length: 1 << 29, mode, ..Scenario::steady(1, 1) };
     scenario.provider.slowest_line_bps = 4_000_000;
     scenario.provider.fastest_line_bps = 50_000_000;
     (scenario.customers[0].rate_bps, scenario.customers[0].line) = (LINE_BPS, line);
+    scenario.customers[0].memory = memory;
     let outcome = run(&scenario, false).unwrap();
     let bytes: u64 = outcome.intake[0].iter().map(|second| second.channel_bytes).sum();
     let share = |bits: u64| bits as f64 / (LINE_BPS * SECONDS) as f64;
-    (share(8 * bytes), share(PACKET_BITS * outcome.lines[0].queue_drops))
+    ((share(8 * bytes), share(PACKET_BITS * outcome.lines[0].queue_drops)), outcome.memories[0])
 }
 
-/// A known issue: the start overshoots. It fails in another way if that gets worse.
+fn shaper(times: [u64; 3]) -> LineKind {
+    let [bucket, buffer, batch] = times.map(Duration::from_millis);
+    LineKind { bucket: Some(bucket), buffer, batch, ..LineKind::default() }
+}
+
+#[test]
+fn the_start_of_a_later_download_does_not_overfill_a_steady_line() {
+    let shaped = [[40, 40, 0], [200, 500, 0], [40, 40, 4], [40, 0, 0], [200, 0, 0]].map(shaper);
+    let all = [LineKind::default()].into_iter().chain(shaped).map(|line| {
+        let (_, memory) = start(line.clone(), None);
+        assert!(
+            (0.97..1.01).contains(&(memory.unwrap().rate_bps as f64 / LINE_BPS as f64)),
+            "{memory:?}"
+        );
+        start(line, memory).0
+    });
+    let all = Vec::from_iter(all);
+    assert!(all.iter().all(|it| it.0 > 0.95 && it.1 < 0.003), "{all:?}");
+}
+
+/// A known issue: with no memory of the line, the start overshoots. It fails in another way if that gets worse.
 #[test]
 #[should_panic(expected = "the start overfilled")]
 fn the_start_of_a_download_does_not_overfill_a_steady_line() {
-    let shaper = |times: [u64; 3]| {
-        let [bucket, buffer, batch] = times.map(Duration::from_millis);
-        LineKind { bucket: Some(bucket), buffer, batch, ..LineKind::default() }
-    };
     let queues =
         [LineKind::default(), shaper([40, 40, 0]), shaper([200, 500, 0]), shaper([40, 40, 4])];
     let queues = queues.map(received_and_dropped);

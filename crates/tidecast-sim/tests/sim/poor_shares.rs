@@ -176,7 +176,6 @@ fn a_gateway_of_four_groups_drops_no_joins_at_a_change_of_part() {
 }
 
 #[test]
-#[should_panic(expected = "it kept")]
 fn a_download_that_starts_later_behind_a_policer_gets_its_share() {
     let case = "policed+cubic+line=100-300+gb=3+scale=20".parse().unwrap();
     for seed in 0..4 {

@@ -223,7 +223,13 @@ impl RateController {
     pub fn may_overfill(&self) -> bool {
         let is_leaving = self.on_line(self.now) != self.layers;
         let has_room = self.menu.rate(self.on_line(self.now)) < self.beliefs.available_bps;
-        self.state.is_overfilling() || is_leaving && has_room || self.follows_housemate()
+        // A step that goes no further than the line is believed to would be misjudged beside the leave.
+        let is_within_line = self.state.is_rising()
+            && self.knows_line()
+            && self.rate() <= self.beliefs.available_bps;
+        self.state.is_overfilling() && !is_within_line
+            || is_leaving && has_room
+            || self.follows_housemate()
     }
 
     /// Whether unicast is to come beside the layers.

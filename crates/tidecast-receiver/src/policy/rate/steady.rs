@@ -93,7 +93,10 @@ impl RateController {
         let is_sudden = congestion.carried < 1.0 - PROBE_STEP.1;
         self.beliefs.count_cuts(now, if is_sudden { 1 } else { beliefs.cuts + 1 });
         self.beliefs.rival_mut().drop_presumption();
-        if self.is_newcomer(congestion, view) {
+        // A line that has never been calm at this rate was measured a little high.
+        if beliefs.alone_bps == 0.0 && beliefs.cuts == 0 && !is_sudden && !view.is_crowded {
+            self.beliefs.set_line(now, congestion.carried_bps);
+        } else if self.is_newcomer(congestion, view) {
             // If the line has slowed after all, a lull follows at once, at its new rate.
             let whole_bps = (1.0 - MARGIN) * congestion.carried_bps;
             self.beliefs.found_whole_line(whole_bps, beliefs.is_alone_rough);

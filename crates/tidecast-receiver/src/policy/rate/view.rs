@@ -116,7 +116,7 @@ impl View<'_> {
 
     /// The line's rate, if a cut has left a queue that another download on that line keeps up.
     pub fn shared_line_bps(&self) -> Option<f64> {
-        let latest = self.window.last(STEADY_SPAN / 3)?;
+        let latest = self.clear.last(STEADY_SPAN / 3)?;
         let reading = self.gauge.read(&latest);
         let is_shared = reading.queue > 0.0 && latest.growth() > -LOSS && self.has_rival(reading);
         is_shared.then(|| self.train_bps())?
