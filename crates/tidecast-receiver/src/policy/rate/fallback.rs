@@ -5,6 +5,8 @@
 
 use std::time::Duration;
 
+use tidecast_wire::time::Time;
+
 use super::RateController;
 use super::doubt::Doubt;
 use super::gauge::Congestion;
@@ -30,6 +32,13 @@ pub(super) struct CapTests {
     trickle: Doubt,
     /// When one packet may next end a silence.
     resumption: Doubt,
+}
+
+impl CapTests {
+    /// An earlier download has found no cap, or it would have left no memory.
+    pub fn trust_memory(&mut self, now: Time) {
+        self.cap.put_off(now, 8 * DOUBT);
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]

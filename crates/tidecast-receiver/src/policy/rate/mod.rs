@@ -113,6 +113,7 @@ impl RateController {
         // No line on sale is slower than this, so less was measured in trouble.
         } else if memory.rate_bps as f64 >= FULL * self.slowest_line_bps {
             self.beliefs.recall(now, memory);
+            self.cap_tests.trust_memory(now);
             (self.state, self.menu) = (State::Share(Share::Opening), Menu::default());
         }
     }

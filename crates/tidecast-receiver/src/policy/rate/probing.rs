@@ -66,7 +66,10 @@ impl Probing {
             (true, false) if beliefs.available_bps < LEAST_SHARE * beliefs.line_bps => PROBE_LEAP,
             (true, false) if beliefs.available_bps < FULL * FULL * beliefs.line_bps => PROBE_STEP.1,
             (false, _) if beliefs.limit == Limit::Unmet => DOUBLING,
+            // A policer drops less in all if the overload is plain at once.
+            (false, true) if beliefs.is_policed => PROBE_STEP.1,
             (true, false) | (false, true) => PROBE_STEP.0,
+            (false, false) if beliefs.is_policed => PROBE_STEP.0,
             (false, false) => LEAST_STEP,
         }
     }

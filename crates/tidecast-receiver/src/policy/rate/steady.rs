@@ -27,12 +27,14 @@ impl RateController {
             return;
         }
         // A policer loses nothing under its rate, unless another download keeps trying for more.
+        // The console's own probe, or its test by unicast, is over within a round.
         let keeps_losing =
             |it: Window<'_>| it.halves().iter().all(|it| gauge.is_lossy(it, LOSS / 4.0));
         let lossy = clear
             .last(if view.is_crowded { ROUND } else { STEADY_SPAN })
             .filter(|it| keeps_losing(*it));
-        let reading = lossy.filter(|_| view.is_policed()).map(|it| gauge.read(&it));
+        let reading =
+            lossy.filter(|_| view.is_policed() && view.age > ROUND).map(|it| gauge.read(&it));
         if let Some(reading) = reading.filter(|it| it.loss < LOSS) {
             // If the loss is the console's own doing, this much has none.
             let whole_bps = (1.0 - reading.loss - MARGIN) * self.beliefs.available_bps;
