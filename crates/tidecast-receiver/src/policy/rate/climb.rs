@@ -152,13 +152,15 @@ impl RateController {
                 .backlog()
                 .is_some_and(|it| it.length > SAMPLE.0 / 4 && it.queue() > gauge.threshold())
             || gauge.is_lossy(&window.last(span).unwrap_or(*window), least_loss);
-        let hold = self.time_to_judge(climb, added);
+        // What is put down to a link hides the first of the line's own queue.
+        let least_hold = if self.link.is_full { span } else { Duration::ZERO };
+        let hold = self.time_to_judge(climb, added).max(least_hold);
         // It need not wait for samples if the latest packets show no trouble at all.
         let is_clean = view.monitor.last_loss < LOSS && view.samples.len() > 0;
         let is_held = window.length().is_some_and(|length| length >= hold)
             || is_clean && view.heard >= hold.max(SAMPLE.0).max(gauge.packet_time() * 3 * SAMPLE.1);
         if is_held && !is_suspect && view.is_settled {
-            self.go_on(climb);
+            self.go_on(climb, window.link_loss());
         }
     }
 
@@ -226,7 +228,7 @@ impl RateController {
     }
 
     /// Takes the next step, after one that was carried.
-    fn go_on(&mut self, climb: Climb) {
+    fn go_on(&mut self, climb: Climb, link_loss: f64) {
         let (next, rate) = (climb.next(&self.menu, self.layers), self.rate());
         let next = next.filter(|(_, layers)| self.may_leap_to(*layers));
         // A deep bucket may yet be hiding the line's limit, unless it is a link that ends the climb.
@@ -234,12 +236,14 @@ impl RateController {
         if next.is_none() && self.now - self.changed < hold {
             return;
         }
-        self.beliefs.step_carried(rate);
+        // What a link drops never loads the line.
+        self.beliefs.step_carried(rate * (1.0 - link_loss));
         match next {
             Some((climb, layers)) => self.take_step(climb, layers),
             None => {
                 self.beliefs.carried(self.now, self.beliefs.available_bps);
-                self.settle(self.menu.settle(rate * (1.0 + LEAST_STEP), self.layers));
+                let rate_bps = rate.min(self.beliefs.available_bps) * (1.0 + LEAST_STEP);
+                self.settle(self.menu.settle(rate_bps, self.layers));
             }
         }
     }
@@ -285,7 +289,10 @@ impl RateController {
         }
         let fitted_bps = climb.origin_bps.max(self.menu.rate(climb.previous));
         let congestion = self.beliefs.allow_for_others(congestion, fitted_bps);
-        if !climb.gained_nothing(congestion) {
+        // A step to a remembered line has no origin that the line is known to carry.
+        let has_origin = self.menu.rate(climb.origin) > LEAST_SHARE * climb.origin_bps
+            && !self.beliefs.is_recalled;
+        if !has_origin || !climb.gained_nothing(congestion) {
             let drain = self.plan_cut(congestion, Cause::Rise, climb.previous);
             return self.undo_rise(drain, view);
         }

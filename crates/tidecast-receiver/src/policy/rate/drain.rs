@@ -282,7 +282,8 @@ impl RateController {
         }
         // A loss that it did not cause may have been the sender's stall.
         let has_queue = self.gauge().queued(&view.samples) >= LOSS || drain.congestion.queue > 0.0;
-        self.beliefs.cured(self.now, (is_own || self.beliefs.is_policed) && !has_queue);
+        let is_shown = is_own && !view.samples.since(self.changed - STEADY_SPAN).is_veiled();
+        self.beliefs.cured(self.now, (is_shown || self.beliefs.is_policed) && !has_queue);
         // A shared link that a rise overflows can leave less than the line carried two steps
         // before. That has measured nothing, so it climbs again.
         let is_short =

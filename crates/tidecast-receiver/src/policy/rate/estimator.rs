@@ -150,6 +150,10 @@ impl Estimator {
         let (then, now) = (self.past[kept].1, self.beliefs);
         let since = self.past.range(kept..).filter(|(_, it)| !it.rival.is_sharing);
         let most_bps = since.map(|(_, it)| it.available_bps).fold(then.available_bps, f64::max);
+        // A step may seem carried, and yet prove to be past the line.
+        let is_bounded = then.limit != Limit::Unmet;
+        let most_bps =
+            if is_bounded { most_bps.min(then.available_bps.max(now.line_bps)) } else { most_bps };
         let was_misled = match then.rival.is_sharing {
             true => now.alone_bps < then.alone_bps || now.available_bps < then.available_bps,
             false => now.available_bps < most_bps || now.rival.is_sharing || now.limit > then.limit,
@@ -223,10 +227,13 @@ impl Estimator {
         if loss < LOSS / 4.0 {
             self.beliefs.lossless_at = Some(now);
         }
-        self.carried(now, self.available_bps);
-        self.beliefs.is_recalled &= rate_bps < FULL * self.line_bps;
+        // With links or a cap holding it back, the console has seen nothing of the rest of the line.
+        if rate_bps > FULL * FULL * self.available_bps {
+            self.carried(now, self.available_bps);
+            self.beliefs.is_recalled &= rate_bps < FULL * self.line_bps;
+        }
         (self.beliefs.cuts, self.beliefs.is_alone_rough) = (0, false);
-        self.beliefs.alone_bps = self.available_bps;
+        self.beliefs.alone_bps = self.available_bps.min(self.line_bps / (1.0 - self.own_loss));
         self.beliefs.rival.stayed_away(now);
     }
 
@@ -362,6 +369,9 @@ impl Estimator {
         let own_loss = self.own_loss.min(latest.loss() + 2.0 * chance(latest.loss(), &latest));
         // What is no longer lost upstream now loads the line.
         self.beliefs.alone_bps *= (1.0 - self.own_loss) / (1.0 - own_loss);
+        if own_loss < self.own_loss && self.line_bps > 0.0 {
+            self.beliefs.available_bps = self.available_bps.min(self.line_bps / (1.0 - own_loss));
+        }
         self.beliefs.own_loss = own_loss;
     }
 }

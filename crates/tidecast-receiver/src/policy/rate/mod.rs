@@ -10,7 +10,7 @@
 //!
 //! Each state's file says what it reads from the samples, and where it goes next. These always hold:
 //!
-//! - It holds only layers that its menu allows.
+//! - It holds only layers that its menu allows, and some if that has any.
 //! - At rest it takes no more than its beliefs allow, unless no layer is small enough.
 //! - Every state but `Steady` ends by a timer or is tested again, and `Steady` keeps probing.
 
@@ -283,6 +283,10 @@ impl RateController {
         self.watch_for_silence(&conditions);
         if self.is_stuck() || !self.follow_housemate(&conditions) {
             self.review(&mut conditions);
+        }
+        // With no layer it would get no samples, and stay as it is for ever.
+        if self.layers.is_empty() && self.menu.has_any() {
+            self.enter(self.state, self.least_layers());
         }
         debug_assert!(self.menu.allows(self.layers) || self.layers.is_empty(), "{:?}", self.state);
         self.layers

@@ -24,6 +24,7 @@ struct Home {
     now: Time,
     changed: Time,
     changes: u32,
+    missing_bytes: u64,
     /// The line's seconds of queue, and the parts of a packet that have yet to come and to be missed.
     queue: f64,
     coming: f64,
@@ -47,6 +48,7 @@ impl Home {
             now,
             changed: now,
             changes,
+            missing_bytes: 1 << 32,
             queue,
             coming,
             lost,
@@ -111,7 +113,7 @@ impl Home {
             link,
             housemates: LayerSet::NONE,
             settled: Some(self.changed),
-            missing_bytes: 1 << 32,
+            missing_bytes: self.missing_bytes,
             silence: self.now - self.monitor.last_arrival().max(self.changed),
             unicast_bytes: 0,
             spare_unicast: false,
@@ -198,6 +200,17 @@ fn a_wrong_memory_is_corrected_within_seconds() {
         home.play(20.0, LinkWord::default(), |_| CALM);
         let kept = home.controller.memory().unwrap().rate_bps as f64 / line_bps;
         assert!((0.95..1.02).contains(&kept), "it keeps {kept}, from {times} times the line");
+    }
+}
+
+/// It takes the whole of the remembered line at once, so it has no smaller set of layers to go back to.
+#[test]
+fn a_brief_download_corrects_a_wrong_memory_too() {
+    for times in [1.5, 3.0, 5.0, 12.0] {
+        let mut home = Home::remembering(times * 2e6, 2e6);
+        home.missing_bytes = 500_000;
+        home.play(3.0, LinkWord::default(), |_| CALM);
+        assert!((0.9..1.06).contains(&home.share_of_line()), "{} at {times}", home.share_of_line());
     }
 }
 
