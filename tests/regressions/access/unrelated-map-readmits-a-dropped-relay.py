@@ -6,8 +6,8 @@ Expected: the relay is out. CONTROL=1 sets no map after the restore.
 
 from pathlib import Path
 
-from harness.feeds import map_text
 from harness import CONTROL, verdict
+from harness.feeds import map_text
 from harness.lab import Lab
 from harness.outages import back_up, bring_back_edge_2, restore_without_edge_2
 

@@ -5,8 +5,8 @@ Expected: the good lines act. CONTROL=1 saves them all plainly, with a short bad
 
 from pathlib import Path
 
-from harness.feeds import link_of, set_map
 from harness import CONTROL, verdict
+from harness.feeds import link_of, set_map
 from harness.lab import Lab
 
 lab = Lab()

@@ -7,8 +7,8 @@ Expected: the feed is whole. CONTROL=1 also waits for each edge's file `feed`.
 import shutil
 from pathlib import Path
 
-from harness.feeds import link_of, set_map
 from harness import CONTROL, need, say, sh, until, verdict
+from harness.feeds import link_of, set_map
 from harness.lab import Lab
 
 lab = Lab()

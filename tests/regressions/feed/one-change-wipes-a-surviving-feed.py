@@ -6,8 +6,8 @@ Expected: the feed is whole, since not every disk was lost. CONTROL=1 sends the 
 import shutil
 import time
 
-from harness.feeds import feed, link_of, set_map
 from harness import CONTROL, need, verdict
+from harness.feeds import feed, link_of, set_map
 from harness.lab import Lab
 
 lab = Lab()

@@ -7,8 +7,8 @@ import signal
 import time
 from pathlib import Path
 
+from harness import CONTROL, need, verdict
 from harness.feeds import feed, link_of, set_map
-from harness import CONTROL, need, say, verdict
 from harness.lab import Lab
 
 lab = Lab()

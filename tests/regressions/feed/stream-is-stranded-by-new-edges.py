@@ -7,8 +7,8 @@ import signal
 import time
 from pathlib import Path
 
-from harness.feeds import link_of, set_map, stream
 from harness import CONTROL, need, say, until, verdict
+from harness.feeds import link_of, set_map, stream
 from harness.lab import Lab
 
 lab = Lab()

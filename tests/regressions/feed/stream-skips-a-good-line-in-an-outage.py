@@ -6,8 +6,8 @@ Expected: the stream outlasts the outage, and the line acts. CONTROL=1 sends the
 import time
 from pathlib import Path
 
-from harness.feeds import link_of, set_map, stream
 from harness import CONTROL, need, say, until, verdict
+from harness.feeds import link_of, set_map, stream
 from harness.lab import Lab
 
 lab = Lab()
