@@ -153,7 +153,8 @@ impl RateController {
                 .is_some_and(|it| it.length > SAMPLE.0 / 4 && it.queue() > gauge.threshold())
             || gauge.is_lossy(&window.last(span).unwrap_or(*window), least_loss);
         // What is put down to a link hides the first of the line's own queue.
-        let least_hold = if self.link.is_full { span } else { Duration::ZERO };
+        let is_veiled = view.samples.last(span).is_some_and(|it| it.is_veiled());
+        let least_hold = if is_veiled { span } else { Duration::ZERO };
         let hold = self.time_to_judge(climb, added).max(least_hold);
         // It need not wait for samples if the latest packets show no trouble at all.
         let is_clean = view.monitor.last_loss < LOSS && view.samples.len() > 0;
