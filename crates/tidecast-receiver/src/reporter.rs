@@ -113,18 +113,19 @@ impl Reporter {
             let jitter = Duration::from_millis(self.rng.random_range(0..300));
             self.next_report = self.next_report.min(now + jitter);
         }
-        // The key must be acknowledged, so a report that is nearly due goes in the same packet.
         let latest = transfer.membership.granted().and_then(|channel| channel.last_sequence());
-        if self.confirmed.is_some()
-            && latest > self.confirmed
-            && (self.next_report - now < CALM_REPORTS / 2 || self.declared == EPOCH_LENGTH)
-        {
-            self.next_report = now;
-        }
-        // So does that of a relay's home with its request for tickets. Such homes would otherwise be most of an edge's load.
+        let has_new_key = self.confirmed.is_some() && latest > self.confirmed;
         let asked = transfer.fetches.sources.question(now).map(|(since, _)| since);
         let is_asking = std::mem::replace(&mut self.asked, asked) < asked;
-        if is_asking && transfer.is_relayed(now) && self.next_report - now < CALM_REPORTS / 2 {
+        // A report shares a packet that must go anyway. That is a request for tickets, or a key's acknowledgement.
+        let has_company = match transfer.is_relayed(now) && self.declared != EPOCH_LENGTH {
+            true => is_asking,
+            false => {
+                let is_nearly_due = self.next_report - now < CALM_REPORTS / 2;
+                has_new_key && (is_nearly_due || self.declared == EPOCH_LENGTH)
+            }
+        };
+        if has_company {
             self.next_report = now;
         }
         let was_jammed = self.told.is_some_and(|told| told.jammed);
