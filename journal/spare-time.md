@@ -38,6 +38,27 @@ With credit, newcomers get every spare moment. With none they wait in their queu
 
 A relay begins its first packet's connection ID with eight bytes of its key. A swamped shard still reads its datagrams. When its edge is 1.2 s late it dials another and waits for both, since a fleet that is 0.6 s late everywhere could never finish a handshake in that time.
 
+## Measured
+
+`scenarios/extra/stuttering-edges.toml` had five times its crowd, which is 200,000, and nine cores for its three edges. It ran for 110 s on a machine of 32 cores with nothing else on it, alternately with b9b47a34 and 7d2cbfcb. The later commit has other work too.
+
+| Three runs each | Before | After |
+|---|---|---|
+| Complete | 123,579, 93,494, 160,753 | All, each time |
+| A home's longest wait, p99 | 70, 74, 50 s | 0.9, 0.8, 0.9 s |
+| The longest of all | 82, 84, 60 s | 3.8, 3.5, 4.4 s |
+| The longest silence | 9.6, 9.3, 9.9 s | 3.6, 3.4, 3.4 s |
+| Refusals | 490,000, 502,000, 356,000 | 35,000, 42,000, 72,000 |
+| Joins refused | 55,000, 100,000, 43,000 | None |
+| The edges' CPU | 353, 338, 370 s | 377, 385, 392 s |
+
+## What a home on a relay costs
+
+Edges that no longer shut early were then really full sooner than planned. A home on a relay has no channel, so it reported every 2 s, and asked for tickets every 5 s in a packet of its own. With the acknowledgements that is about 0.9 packets a second, where a member sends 0.1. At 35% of homes, they sent over four fifths of an edge's packets.
+
+Such a home now sends one report with each request for tickets. 2,500 light consoles on a relay sent 0.97 packets a second each over a download of a minute, with their handshakes, and now send 0.62. A first try sent the report along only if it was nearly due, and gave 0.74, as the two timers took most of a minute to meet.
+The price is that its links learn of its rate every 5 s. It still acknowledges each answer in a packet of its own, and the sweep never passes over its session.
+
 ## Options
 
 | Signal | Why not |
