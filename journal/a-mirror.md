@@ -36,6 +36,21 @@ Its catalogue is saved first, and the public tree is then made to match. So noth
 - **Each step has a second of its own,** as its branch files' time. An index is padded, so two of them have one length, and rsync and nginx would take a rollback within a second for no change. That order also shows a private folder that was restored from before a withdrawal.
 - **A branch file can be replayed until it expires.** A process refuses one that is older than another that it has seen. The folder's record could remember that too, but a player who then changed mirrors would be stuck.
 
+## Speed
+
+These are three runs each of `tidecast-bench mirror/packs mirror/debian` at 7d2cbfcb, with a release build, one core for the console, and several homes at once on 32 cores. Both clients read the same nginx over TLS, and read back what they wrote. The target was 1.1 times the rival.
+
+| Game, Mbit/s, disk | `get`, s | curl and tar, s | Medians' ratio | `get`'s MiB |
+|---|---|---|---|---|
+| `packs`, 940, NVMe | 11.9, 13.1, 13.4 | 13.0, 17.3, 17.4 | 0.76 | 63 to 67 |
+| `debian`, 940, NVMe | 19.1, 22.1, 22.5 | 25.2, 27.8, 28.2 | 0.80 | 69 to 73 |
+| `debian`, 300, hard disk | 75.4, 75.7, 75.9 | 106.1, 106.3, 108.0 | 0.71 | 64 to 67 |
+| `packs`, 300, SATA, a round trip of 100 ms | 41.0, 41.2, 41.6 | 49.5, 50.5, 51.2 | 0.82 | 80 to 87 |
+
+The runs at 940 Mbit/s vary by up to a third, and the rival's best on `packs` matches the median of `get`. No run tells apart what each choice gains. In single runs on a busy machine, the wait after the last packet explained most of the gap on a short path, 0.7 s against 1.9 to 2.7. On the long path it explained a tenth.
+
+It costs memory, as the rival takes 12 MiB. Several connections also fill a home's queue more than one does: a game's delay was 17 to 22 ms against 6 to 9, and 101 against 77 on the long path. The row of an update over that path has not been run.
+
 ## Wrong guesses
 
 - **I first kept to a cap by reading slowly,** as `curl --limit-rate` does. The sockets' buffers took the rest: 16 consoles that were allowed 12.0 Mbit/s drew the whole link of 15.5, and 7 of them were still draining their buffers 10 s after the server had stopped. A request now asks for a second of the cap, and is paid for first.

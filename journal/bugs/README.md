@@ -623,3 +623,5 @@ Each entry says how a bug showed, what caused it, what was tried and what the fi
 | [1861](bug-1861-old-edges-ignored-new-probes.md) | Edges of 0.6 ignored newer consoles' probes |
 | [1862](bug-1862-holders-heard-late-of-a-jams-end.md) | Holders of passes heard late that a jam had ended |
 | [1863](bug-1863-kept-place-went-to-a-holder.md) | A place that was kept for a home with no data went to a holder |
+| [1900](bug-1900-an-import-undid-a-withdrawal.md) | An import that was run again undid a withdrawal |
+| [1901](bug-1901-a-late-copy-cost-the-patch.md) | A player gave its patch up while the mirror was still being copied |

@@ -15,7 +15,7 @@ use tidecast_wire::message::ALPN;
 use crate::application::{Application, Jobs};
 use crate::driver::{Driver, Observer, WAS_TUNNELLED};
 use crate::long_call::{Busy, telling, telling_while};
-use crate::mirror::{self, Wanted};
+use crate::mirror::{self, KnownPart, Wanted};
 use crate::resolver::Resolver;
 use crate::scratch::temporary;
 use crate::storage::{KeptRows, Settings};
@@ -54,8 +54,7 @@ pub struct Order {
     pub mirror: Option<Mirror>,
     /// Whether the install checks the index against a build's hash.
     pub is_pinned: bool,
-    /// The hash and length of a part, as an index gives them. A mirror is never asked for those.
-    pub part: Option<(ObjectId, u64)>,
+    pub part: Option<KnownPart>,
 }
 
 /// One download.

@@ -57,6 +57,8 @@ pub use file_sink::waiting::WaitingBlocks;
 pub use file_sink::{FileSink, ProvenReader};
 pub use last_report::flush_reports;
 pub use line::Line;
+#[doc(hidden)]
+pub use mirror::KnownPart;
 pub use mirror::{Mirror, MirrorError};
 pub use paused::{Paused, discard, paused};
 pub use room::Room;

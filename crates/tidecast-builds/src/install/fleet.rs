@@ -125,7 +125,9 @@ impl Fleet<'_> {
     }
 
     fn download_part(&self, part: &Part, multicast: bool) -> Download {
-        let (name, part) = (part.name(), Some((part.object, part.length)));
+        let full = self.full.as_ref().filter(|full| full.owner == part.owner && *full != part);
+        let (object, length, full) = (part.object, part.length, full.map(|full| full.object));
+        let (name, part) = (part.name(), Some(console::KnownPart { object, length, full }));
         self.download_of(Order { name, multicast, part, ..self.order.clone() })
     }
 

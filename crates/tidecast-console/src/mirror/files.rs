@@ -10,7 +10,9 @@ use tidecast_wire::mirror::{self, BranchFile, BranchFileError, HASHES, MARKER, M
 
 use super::flow::Flow;
 use super::{Access, Mirror, MirrorError};
-use crate::{Error, HashList, Layout, MirrorFault, Name, Refusal, SinkError, index_mark, lock};
+use crate::{
+    Error, HashList, Layout, MirrorFault, Name, ObjectId, Refusal, SinkError, index_mark, lock,
+};
 
 /// About the length of a response's head.
 const HEAD_BYTES: u64 = 400;
@@ -59,13 +61,23 @@ impl Files {
         }
     }
 
-    /// The hash list of a part of `owner`.
-    pub async fn hashes(&self, owner: &Name, layout: &Layout) -> Result<HashList, Failure> {
-        let path = format!("{}/{HASHES}", mirror::part_folder(owner, layout.object()));
+    /// The hash list of a part of `owner`. A patch is not called unknown while the `full` title that would be taken
+    /// in its place is missing too, since its build is then still being copied to the mirror.
+    pub async fn hashes(
+        &self,
+        owner: &Name,
+        layout: &Layout,
+        full: Option<ObjectId>,
+    ) -> Result<HashList, Failure> {
+        let path_of = |object| format!("{}/{HASHES}", mirror::part_folder(owner, object));
+        let path = path_of(layout.object());
         let (mut bytes, length) = (Vec::new(), 32 * HashList::len_of(layout) as u64);
         let take = |piece: &[u8]| bytes.extend_from_slice(piece);
         if let Err(failure) = self.read(&path, 0..length, length, take).await {
             let failure = self.unless_withdrawn(owner, failure).await;
+            if let Some(full) = full.filter(|_| failure.as_refusal().is_some()) {
+                self.get(&self.mirror.access(), &path_of(full), HeaderMap::new()).await?;
+            }
             if failure.as_refusal().is_some()
                 && self.check_marker(&mirror::build_marker_path(owner)).await.is_ok()
             {

@@ -22,7 +22,7 @@ use tidecast_wire::mirror::MirrorKey;
 
 pub(crate) use transfer::{Wanted, fetch};
 
-use crate::{HashList, Name, lock};
+use crate::{HashList, Name, ObjectId, lock};
 
 /// A mirror's URL and headers, and how far it is trusted. Clones share their URL, headers and connections.
 #[derive(Clone)]
@@ -46,6 +46,17 @@ struct Shared {
 struct Access {
     url: Url,
     headers: HeaderMap,
+}
+
+/// What an index says of one of its parts. A mirror is never asked for that.
+#[derive(Clone, Copy)]
+pub struct KnownPart {
+    /// Its hash.
+    pub object: ObjectId,
+    /// Its length.
+    pub length: u64,
+    /// If it is a patch to the wanted build, the full title that would be taken in its place.
+    pub full: Option<ObjectId>,
 }
 
 /// Why a mirror can't be used as it was given.

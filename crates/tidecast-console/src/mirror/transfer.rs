@@ -9,25 +9,25 @@ use std::sync::Arc;
 use tidecast_wire::mirror;
 use tidecast_wire::proof::lone_block_hash;
 
-use super::Mirror;
 use super::chunks::{Chunks, Span};
 use super::files::{Failure, Files};
 use super::plan::Plan;
 use super::session::Session;
 use super::writers::{Writers, Written};
+use super::{KnownPart, Mirror};
 use crate::long_call::{Busy, telling};
 use crate::storage::{Finding, KeptRows, Settings, Storage};
 use crate::{
     BlockSet, Coding, Control, Error, Event, Generation, HashList, Layout, Line, MirrorFault, Name,
-    ObjectId, Sink, SinkError, Summary, lock,
+    Sink, SinkError, Summary, lock,
 };
 
 /// What a download asks of a mirror.
 pub(crate) struct Wanted<'a> {
     pub mirror: &'a Mirror,
     pub name: &'a Name,
-    /// The hash and length of a part, from its build's index. Any other name stands for an index.
-    pub part: Option<(ObjectId, u64)>,
+    /// Without this, the name stands for an index.
+    pub part: Option<KnownPart>,
     /// Whether the application will check an index against the build's hash.
     pub is_pinned: bool,
     pub only_looks: bool,
@@ -63,7 +63,7 @@ pub(crate) fn fetch(
 
 /// The title's hash list, and its bytes if it is an index.
 fn find(wanted: &Wanted, session: &mut Session) -> Result<(Arc<HashList>, Option<Vec<u8>>), Error> {
-    let Some((object, length)) = wanted.part else {
+    let Some(KnownPart { object, length, full }) = wanted.part else {
         let index = session
             .persist(async |files: Files| files.index(wanted.name, wanted.is_pinned).await)?;
         let layout = mirror::layout(lone_block_hash(&index), index.len() as u64);
@@ -76,7 +76,7 @@ fn find(wanted: &Wanted, session: &mut Session) -> Result<(Arc<HashList>, Option
         return Ok((known, None));
     }
     let owner = owner_of(wanted.name);
-    let hashes = session.persist(async |files: Files| files.hashes(&owner, &layout).await)?;
+    let hashes = session.persist(async |files: Files| files.hashes(&owner, &layout, full).await)?;
     session.progress.hash_bytes = size_of_val(hashes.nodes()) as u64;
     Ok((lock(&wanted.mirror.shared).hashes.insert(hashes.into()).clone(), None))
 }

@@ -2,10 +2,11 @@
 
 use std::path::PathBuf;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use clap::Args;
 use indicatif::DecimalBytes;
-use tidecast_edge::admin::PublishOptions;
+use tidecast_edge::admin::{Client, PublishOptions};
+use tidecast_wire::ids::Name;
 
 use super::spool::Spool;
 use super::upload::Uploader;
@@ -21,6 +22,9 @@ pub struct Import {
     bundle: PathBuf,
     #[command(flatten)]
     release: Release,
+    /// Bring the build back if the fleet has withdrawn it. Players get it at once if a branch still names it
+    #[arg(long)]
+    restore: bool,
     /// The most multicast groups that its channels may use
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..))]
     channels: Option<u32>,
@@ -34,6 +38,7 @@ impl Import {
         let bundle = Bundle::open(&self.bundle)?;
         let (name, index) = (bundle.name(), &bundle.index);
         let (published, now) = self.fleet.change(|client| {
+            self.check_not_withdrawn(client, name)?;
             let release_at = self.release.time(client, name)?;
             let options = PublishOptions { channels: self.channels, release_at };
             // A bundle does not say whether its build is out, so it is never released by default.
@@ -42,7 +47,8 @@ impl Import {
             let spool =
                 Spool::new(&std::env::temp_dir()).context("can't make a temporary folder")?;
             let titles = (&bundle.parts()[..], index, &index.preview());
-            let uploaded = uploader.upload(titles, None, spool.path(), || Ok(()));
+            let uploaded = uploader
+                .upload(titles, None, spool.path(), || self.check_not_withdrawn(client, name));
             Ok((uploaded.with_context(|| format!("can't import {name}"))?.0, now(client)))
         })?;
         if self.json {
@@ -51,5 +57,16 @@ impl Import {
         let news = if published.repeated { "Imported before" } else { "Imported" };
         note!("{news}: {}, {}", DecimalBytes(index.size), state(&published.title, now));
         Ok(say!("{}  {name}", index.build)?)
+    }
+
+    /// Jobs that import every bundle are run again and again, and must not undo a withdrawal.
+    fn check_not_withdrawn(&self, client: &Client, name: &Name) -> Result<()> {
+        let titles = client.committed_titles(Some(name))?;
+        let is_withdrawn = titles.iter().any(|title| title.name == *name && title.withdrawn);
+        ensure!(
+            self.restore || !is_withdrawn,
+            "the fleet has withdrawn {name}. --restore brings it back"
+        );
+        Ok(())
     }
 }

@@ -124,6 +124,13 @@ impl Export {
         Ok(self.signer()?.key())
     }
 
+    /// The key that is to take over from the present one.
+    pub fn next_key(&self) -> Result<MirrorKey> {
+        let (_lock, path) = (self.lock()?, self.private().join("next.key"));
+        Ok(if path.exists() { MirrorSigner::load(&path) } else { MirrorSigner::create(&path) }?
+            .key())
+    }
+
     fn signer(&self) -> Result<MirrorSigner> {
         let path = self.private().join("signing.key");
         // A new key would shut out every launcher, so only an export with no build yet gets one.

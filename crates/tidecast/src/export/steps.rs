@@ -23,12 +23,19 @@ pub struct Refresh {
     /// For how long branch files count, from now on. A new export has 7d
     #[arg(long, value_name = "TIME")]
     valid_for: Option<Span>,
+    /// Only print the public half of private/next.key, which this makes if need be. Once launchers have that,
+    /// rename the file to signing.key
+    #[arg(long, conflicts_with = "valid_for")]
+    next_key: bool,
 }
 
 impl Refresh {
     pub fn run(self) -> Result<()> {
         let (export, valid_for) =
             (Export::open(&self.export)?, self.valid_for.map(|it| it.0.as_secs()));
+        if self.next_key {
+            return Ok(say!("{}", export.next_key()?)?);
+        }
         ensure!(valid_for != Some(0), "--valid-for must be at least 1s");
         export.step(|catalogue| {
             catalogue.valid_for = valid_for.unwrap_or(catalogue.valid_for);

@@ -196,3 +196,16 @@ fn steps_within_one_second_give_a_branch_file_different_times() {
     });
     assert!(times.is_sorted_by(|earlier, later| earlier < later), "{times:?}");
 }
+
+#[test]
+fn the_next_key_is_known_before_it_signs() {
+    let work = &Workdir::new();
+    work.run(&export_small(work, "one", ""));
+    let [next, again] =
+        [(); 2].map(|()| work.run("refresh --export x --next-key").trim().to_owned());
+    assert!(next == again && next != key(work));
+    fs::rename(work.path("x/private/next.key"), work.path("x/private/signing.key")).unwrap();
+    assert_eq!(key(work), next);
+    let file = fs::read(work.path("x/public/names/one")).unwrap();
+    BranchFile::read(&file, &[next.parse().unwrap()]).unwrap();
+}

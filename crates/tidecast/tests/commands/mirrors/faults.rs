@@ -232,6 +232,23 @@ fn an_install_goes_through_the_proxy_that_the_environment_names() {
 }
 
 #[test]
+fn a_player_waits_for_its_patch_while_the_build_is_still_being_copied() {
+    with_nginx(|work| {
+        [1, 2].into_iter().for_each(|version| _ = export(work, version, ""));
+        work.run(&get(work, "game-1", ""));
+        let (mirror, folder) = (mirror(work, ""), work.path("x/public/titles/game-2"));
+        fs::rename(&folder, work.path("late")).unwrap();
+        let (_, running, next_fault) = watch(work, install_from(&mirror, "game-2"));
+        assert_eq!(next_fault(), MirrorFault::Missing);
+        let began = Instant::now();
+        wait_for("longer than an edge is given", || began.elapsed() > Duration::from_secs(3));
+        fs::rename(work.path("late"), &folder).unwrap();
+        assert_eq!(running.join().unwrap().unwrap().patches, 1);
+        assert_installed(work, 2);
+    });
+}
+
+#[test]
 fn a_rollback_does_without_a_patch_that_is_denied_because_the_mirror_never_had_it() {
     with_nginx(|work| {
         export(work, 1, "");

@@ -40,6 +40,10 @@ fn a_fleet_imports_held_builds_and_preloads_and_a_folder_goes_on_from_either_sou
         );
 
         work.run("import --fleet fleet x/private/bundles/game-1 --release-in 0s");
+        work.run("withdraw --fleet fleet game-1");
+        work.refuse("import --fleet fleet x/private/bundles/game-1", "has withdrawn game-1");
+        work.refuse("get --fleet fleet game-1 -o game", "withdrawn");
+        work.run("import --fleet fleet x/private/bundles/game-1 --restore --release-in 0s");
         work.run("get --fleet fleet game-1 -o game");
         assert_installed(work, 1);
     });
