@@ -17,11 +17,11 @@ from typing import Any
 
 Table = dict[str, Any]
 
-# What a host of eight cores carries with half of them to spare, which hypervisors may take.
+# What a host of eight cores carries with room for hypervisors, and for consoles in trouble, which cost three times as much.
 WHOLE_A_HOST = 70
-LIGHT_A_HOST = 200_000
+LIGHT_A_HOST = 90_000
 # A summary console costs as much as this many light ones.
-SUMMARY_COST = 12
+SUMMARY_COST = 9SUMMARY_COST = 12
 
 START = """#!/bin/sh
 # Usage: start INDEX OUT

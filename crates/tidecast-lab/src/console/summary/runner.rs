@@ -81,6 +81,8 @@ impl Runner {
             let round_ends = now() + ROUND;
             jobs.try_iter().for_each(|job| job(&mut self));
             self.lines.exchange(now(), |place, due| self.timers.bring_forward(place, due));
+            // A flood of mail must not leave the consoles no time to answer it.
+            let round_ends = round_ends.max(now() + ROUND / 2);
             while self.take_next_turn(round_ends).is_some() {}
             std::thread::sleep(round_ends - now());
         }
