@@ -37,6 +37,18 @@ A channel packet follows from its key, its number and the published object, whic
 
 The price is that every host imports the objects, also one that has only summary consoles.
 
+## Twins between hosts
+
+Edges, whole consoles and summaries each had a virtual machine, of which hypervisors took 10 to 20%. Each row is one run, with the rate control that came before the present one. The old lab was not run beside them.
+
+| Between the hosts | Twins' median gap | The worst crowd's mean gap | Drops | The fabric's worst lag |
+|---|---|---|---|---|
+| Whole packets | 0.43 | | 0 | 2.6 s |
+| Stubs | 0.016 | **0.054** | 0 | 0.07 s |
+| Stubs, 1% loss, and a host frozen for 0.5 s at times | 0.010 | **0.032** | 0 | 0.57 s |
+
+Both runs with stubs were valid, and both missed the 0.03 that a crowd is allowed. In the first that was a crowd of six pairs on lossy lines. The way between hosts took 0.08 cores of the sender's.
+
 ## Access links
 
 | Design | Cost for 7,700 links that each carry 2 Gbit/s, estimated | Verdict |

@@ -16,6 +16,9 @@ After that run, [the lab](lab-for-five-million.md), [admission](spare-time.md) a
 5. **Can one edge on six cores hold 208,000 consoles, and then admit 104,000 at once?** That takes 30 GB and about 20 quiet cores, so it needs one machine of 32.
 6. **Does an eighth of the new scenario keep every promise through the lost site, in a valid run?** Only hosts of eight cores show what the whole will meet.
 7. **Do 250,000 whole consoles keep every promise?** One machine holds a seventh of them, and [the last such run](scale.md) was void.
+8. The first run for question 6 was void, as relays' homes cost the edges far more than members. **Does it hold now that they report less, on twice as many hosts of crowds?** We leave out the sender's death, which in an eighth takes a third of the fleet where the whole loses a 24th.
+
+[The answers](#the-steps-after-the-rebuilding) are at the end.
 
 ## The whole
 
@@ -89,3 +92,38 @@ These causes are read from the logs and the code. None has been confirmed by rem
 6. **The lab takes too much of an edge's host.** Its switch and the tunnels took more cores than the edge's shards. A valid run needs them apart, or larger machines.
 
 One machine of 32 cores with one edge and 200,000 light consoles can show the first three, so that comes before another large run.
+
+## The steps after the rebuilding
+
+Each was run once, in a release build without link-time optimisation. Question 4 is answered [with the lab](lab-for-five-million.md#twins-between-hosts).
+
+### A surviving edge (question 5)
+
+`surviving-edge.toml` ran on one machine of 32 cores, which lost 8% of its time on average and 47% at the worst. **The edge holds 312,000, but the arrival of 104,000 at once made the run void.**
+
+| While | The edge's shards | The lab's crowd | Consoles |
+|---|---|---|---|
+| 208,000 arrived over 100 s | Up to 2.7 cores | 7.7 cores | 99% had data within 0.4 s |
+| 104,000 arrived in a second | Up to 4.8 | 27, and 9.7 s behind | Half had data after 58 s, and the last after 77 s. **Those already there waited a median 20 s for a block** |
+| 312,000 were members | 2.4, or 7.7 µs a second each, and 6.7 GB | 6.5 | |
+
+A second run, in which the 208,000 arrived over 45 s, fell into the same state before the 104,000 came. The edge was then offered 430,000 packets a second.
+
+Which of the two fell behind first is not known. An edge with no members [takes 104,000 in 13 s](spare-time.md), and the lab has a loop of its own: a light console in trouble costs it three to four times as much as a calm one, and a late console looks deaf to its edge. But whole consoles waited too, with their keys in hand. We suspect that their links were taken for jammed, and closed. The next run should have the crowd on other hosts, and read the links' status.
+
+### The first eighth (question 6)
+
+It had three hosts of edges, two of whole consoles and five of crowds, and cost 15 core-hours. **It was void, and we stopped it at 484 s.** Edges' hosts lost 8% of their time, and crowds' hosts 18%.
+
+Admission no longer collapsed on idle cores: half of those admitted had data in 0.3 s, and 90% in 3.5 s. But edges were really full at 110,000 to 130,000 connections, where each cost a shard 22 to 30 µs a second. From the sender's death at 290 s almost no newcomer got in, and a third of the crowd never had data. The longest gap in a channel was 2.0 s.
+
+| Cause | Change |
+|---|---|
+| A relay's home sent seven times a member's packets | It reports with its requests for tickets |
+| A late switch dated datagrams back, so that an edge thought itself swamped | By 10 ms at most |
+| Relays' lines took the places of whole consoles, and one of their hosts was idle | They are dealt apart |
+| Crowds' hosts had no CPU to spare | `lab_kit.py` gives twice as many |
+
+### Whole consoles by the thousand (question 7)
+
+We ran only one host's share of `fleet-250k.toml`, on 32 cores. Its 9,261 consoles took 0.82 ms a second each, and with the fabric 8 to 9 cores. So the 27 hosts of eight cores that it had before can't give a valid run. It needs about 54, or 80 core-hours, and **was not run**.

@@ -21,7 +21,7 @@ Table = dict[str, Any]
 WHOLE_A_HOST = 70
 LIGHT_A_HOST = 90_000
 # A summary console costs as much as this many light ones.
-SUMMARY_COST = 9SUMMARY_COST = 12
+SUMMARY_COST = 9
 
 START = """#!/bin/sh
 # Usage: start INDEX OUT
