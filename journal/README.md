@@ -54,6 +54,7 @@ it is. Commit 400fe04 is version 0.1.0. The carousel is whole for the last time 
 |---|---|
 | [Rate control](rate-control.md) | How does a console measure its line, and notice that it takes too much? |
 | [A remembered line](remembered-line.md) | What replaced the controller's twelve states, and what does a console keep between downloads? |
+| [A record of paths](record-of-paths.md) | How does a console notice copies, ignored leaves, slow joins and a poor address family? |
 | [A console on its own line](own-line.md) | How does it follow a changing line, and spare a game and a video? |
 | [Giving way](giving-way.md) | How does it tell a video from a slower line, and a fast leave from a stall? |
 | [A fair start](fair-starts.md) | How does a quick first climb still find another download? |

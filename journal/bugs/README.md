@@ -618,6 +618,7 @@ Each entry says how a bug showed, what caused it, what was tried and what the fi
 | [1600](bug-1600-what-the-new-passes-got-wrong.md) | What the first passes that stood in for sessions got wrong |
 | [1601](bug-1601-passes-at-the-end-of-a-download.md) | Downloads that ended by a pass were counted twice, and two more faults of passes |
 | [1781](bug-1781-finished-by-pass-counted-as-failed.md) | A download that finished by its pass was also counted as failed |
+| [1840](bug-1840-wrong-memory-stalled-a-brief-download.md) | A wrong memory of the line stalled a brief download |
 | [1860](bug-1860-lost-try-counted-a-download-twice.md) | Beside an edge of 0.6, a lost try counted a download twice |
 | [1880](bug-1880-save-was-appended-to.md) | On another user's exFAT, a save got a build's bytes after its own |
 | [1861](bug-1861-old-edges-ignored-new-probes.md) | Edges of 0.6 ignored newer consoles' probes |

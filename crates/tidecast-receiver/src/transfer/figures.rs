@@ -177,6 +177,9 @@ impl Transfer {
             let cause = self.account.review(now, &self.layout, standing);
             // The application knows of its own caps, and is told apart when nothing comes.
             let cause = cause.filter(|it| !matches!(it, Slowness::Console | Slowness::Outage));
+            // A line that it is still finding has not slowed.
+            let has_slowed = self.rate.available_bps() < FULL * line_bps.max(self.lines.0);
+            let cause = cause.filter(|it| *it != Slowness::Line || has_slowed);
             if let Some(cause) = cause.filter(|it| self.told_cause.replace(*it) != Some(*it)) {
                 outbox.event(Event::Slow(cause));
             }

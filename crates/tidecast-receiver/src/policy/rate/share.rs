@@ -273,8 +273,8 @@ impl RateController {
         } else {
             // The queue is the console's own, on a line that has a little less than it had.
             self.beliefs.count_cuts(self.now, 1);
-            self.beliefs.allow(self.rate());
-            self.settle(self.layers);
+            self.beliefs.allow((1.0 - DRAIN_SHARE.0) * self.rate());
+            self.settle(self.fit());
         }
     }
 
