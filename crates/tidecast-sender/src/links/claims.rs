@@ -150,6 +150,11 @@ impl Claims {
         self.urgency.iter().map(|(line, urgency)| (line, rate(line) * urgency as f64))
     }
 
+    /// The most that the fastest of their lines may carry.
+    pub(super) fn fastest_bps(&self) -> f64 {
+        self.urgency.iter().last().map_or(f64::MAX, |(line, _)| rate(line.saturating_add(1)))
+    }
+
     pub(super) fn weight(&self) -> f64 {
         self.lines().map(|(_, weight)| weight).sum()
     }

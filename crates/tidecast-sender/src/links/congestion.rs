@@ -15,6 +15,9 @@ const OVERFLOW: [f64; 3] = [0.015, 0.05, 0.15];
 const GROWTH: f64 = 0.02;
 /// One slot is proof enough if it loses this share behind a queue.
 const HEAVY: f64 = 0.1;
+/// An overflow is brief until it has lost this share in every slot for this long, or the next share twice.
+const LASTING: (f64, Duration) = (0.02, Duration::from_millis(700));
+const SEVERE: f64 = 0.25;
 /// Readings further apart than this are of different troubles, if witnesses send every sample.
 const APART: Duration = Duration::from_millis(900);
 /// More slots than this are never among the samples that are kept.
@@ -50,7 +53,8 @@ pub(super) struct SlotReading {
 /// What to do about a link's readings.
 pub(super) enum Verdict {
     /// The link carried this share of its load.
-    Overflow { heard: Time, loss: f64, carried: f64 },
+    /// Neighbours' bursts overflow it too, but only briefly.
+    Overflow { heard: Time, loss: f64, carried: f64, is_brief: bool },
     /// The cuts since then have not lessened its loss.
     LosesAtAnyLoad { since: Time },
 }
@@ -120,7 +124,11 @@ impl Congestion {
             self.unqueued = None;
             return Some(Verdict::LosesAtAnyLoad { since: since - APART });
         }
-        Some(Verdict::Overflow { heard: run[run.len() - 1].heard, loss, carried })
+        let is_lossy = |it: &&SlotReading| excess(it.reading.loss, own_loss) > LASTING.0;
+        let lasted = self.readings.iter().rev().take_while(is_lossy).last();
+        let lasted = lasted.map_or(Duration::ZERO, |it| new.heard - it.heard);
+        let is_brief = has_queue && lasted < LASTING.1 && (loss < SEVERE || lasted.is_zero());
+        Some(Verdict::Overflow { heard: run[run.len() - 1].heard, loss, carried, is_brief })
     }
 
     /// Each change costs a message to every console, so word stands until it is nearly over or far off.

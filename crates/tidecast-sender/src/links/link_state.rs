@@ -333,7 +333,11 @@ impl LinkState {
                 .collect(),
             repeated: total.repeated,
             slowed: total.slowed,
-            multicast_bps: self.titles.values().map(LinkTitle::held_bps).sum::<f64>() as u64,
+            multicast_bps: self
+                .titles
+                .values()
+                .map(|it| it.held_bps(self.reviewed.0 + IDLE_REVIEW))
+                .sum::<f64>() as u64,
             unicast_bps: total.unicast_bps,
             relay_bps: total.relay_bps,
             ..idle
@@ -371,7 +375,10 @@ impl LinkState {
         self.others.values().for_each(|(_, usage)| self.total.add(usage));
         self.look_for_jam(now);
         let titles = self.demands();
-        self.titles.values_mut().zip(&titles).for_each(|(it, all)| it.note_held(now, &all.claims));
+        self.titles
+            .values_mut()
+            .zip(&titles)
+            .for_each(|(it, all)| it.note_held(now, &all.claims.held));
         let rate_bps = self.room.bps(now);
         self.room_bps = self.room.is_cut(now).then_some(rate_bps);
         let Choice { made, rate_bps: chosen_for, titles: count } = self.choice;

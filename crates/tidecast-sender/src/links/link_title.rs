@@ -94,11 +94,11 @@ impl LinkTitle {
         others.chain([&self.claims]).filter_map(|claims| claims.fastest_line).max()
     }
 
-    pub fn note_held(&mut self, now: Time, all: &Claims) {
+    pub fn note_held(&mut self, now: Time, held: &[LayerSet]) {
         self.recent.last_mut().into_iter().for_each(|last| last.ended = now);
         self.recent.retain(|it| now - it.ended < 2 * LINGERING);
-        if self.recent.last().is_none_or(|last| last.held != all.held) {
-            self.recent.push(Spell { held: all.held.clone(), ended: now });
+        if self.recent.last().is_none_or(|last| last.held != held) {
+            self.recent.push(Spell { held: held.to_vec(), ended: now });
         }
     }
 
@@ -112,8 +112,10 @@ impl LinkTitle {
         };
         let layers = sample.layers & (open | self.flowing(now, channel));
         let missed = sample.by_layer().filter(|it| layers.contains(it.0)).map(|it| it.1).collect();
-        if let Some(latest) = self.recent.last_mut().and_then(|it| it.held.get_mut(channel)) {
-            *latest = *latest | layers;
+        let mut held = self.recent.last().map(|it| it.held.clone()).unwrap_or_default();
+        if let Some(own) = held.get_mut(channel) {
+            *own = *own | layers;
+            self.note_held(now, &held);
         }
         Sample { layers, missed, ..sample }
     }
@@ -132,10 +134,10 @@ impl LinkTitle {
             .map_or(LayerSet::NONE, |(opening, gaps)| LayerSet::first(opening[0]).without(gaps))
     }
 
-    /// The rate of the layers that its members hold.
-    pub fn held_bps(&self) -> f64 {
-        let held = self.recent.last().into_iter().flat_map(|it| &it.held);
-        held.map(|layers| self.cost.rate(*layers)).sum()
+    /// The rate of the layers that its members held at that time, or last did.
+    pub fn held_bps(&self, at: Time) -> f64 {
+        let spell = self.recent.iter().find(|it| it.ended >= at).or(self.recent.last());
+        spell.into_iter().flat_map(|it| &it.held).map(|layers| self.cost.rate(*layers)).sum()
     }
 
     /// The rate of the layers that may have been on the link at any time since then.

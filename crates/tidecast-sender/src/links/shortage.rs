@@ -93,8 +93,10 @@ fn choices(title: &Demand, weight: f64, may_leave_gaps: bool, room: f64) -> Vec<
     let lines = Vec::from_iter(claims.lines().map(|(line, weight)| (line, weight / total)));
     let (open_bps, paid_bps) =
         (cost.rate(claims.open).max(1.0), title.charge(claims.open).max(1.0));
+    let within_reach = title.within_reach();
+    let charge = |rung: &Rung| cost.rate(rung.layers & within_reach).min(claims.most_bps());
     let choice = |rung: &Rung| {
-        let cost_bps = rung.rate_bps.min(claims.most_bps());
+        let cost_bps = charge(rung);
         let used: f64 = lines.iter().map(|(line, share)| share * rung.log_rate_on(*line)).sum();
         // Layers that are wanted only for probes are worth a little too.
         let spare = rung.log_rate_on(u8::MAX) * if lines.is_empty() { 1.0 } else { 1e-3 };
@@ -104,10 +106,11 @@ fn choices(title: &Demand, weight: f64, may_leave_gaps: bool, room: f64) -> Vec<
     };
     let is_possible = |rung: &&Rung| {
         rung.layers.without(wanted).is_empty()
-            && rung.rate_bps.min(claims.most_bps()) <= room
+            && charge(rung) <= room
             && (may_leave_gaps || rung.layers == LayerSet::first(rung.layers.height()))
     };
     let mut choices = Vec::from_iter(cost.ladder().iter().filter(is_possible).map(choice));
+    choices.sort_by(|a, b| a.cost_bps.total_cmp(&b.cost_bps));
     // One that is worth no more than a cheaper one is never taken.
     let mut most = f64::MIN;
     choices.retain(|it| {

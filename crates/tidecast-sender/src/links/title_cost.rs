@@ -24,6 +24,8 @@ pub struct TitleCost {
     first_bps: Vec<f64>,
     /// The rate of each set of the first eight layers, and of the next eight.
     set_bps: Vec<[f64; 2]>,
+    /// The least line on which a console takes each layer.
+    needs_bps: Vec<f64>,
     /// How many packets of each layer a slot's sample has, on average.
     sampled: Vec<f64>,
     /// How many layers there are but for the spare.
@@ -59,11 +61,17 @@ impl TitleCost {
             [0, 8].map(|first| layers.clone().map(|it| layer_bps(first + it)).sum())
         };
         let set_bps = (0..256).map(set_bps).collect();
+        let needs_bps = |layer| {
+            let equals = (0..=layer).filter(|it| layer_bps(*it) > 0.9 * layer_bps(layer));
+            equals.map(layer_bps).sum()
+        };
+        let needs_bps = (0..usize::from(ordinary)).map(needs_bps).collect();
         let sampled = vec![u64::BITS.into(); first_bps.len() - 1];
         Self {
             key: (number, None),
             first_bps,
             set_bps,
+            needs_bps,
             sampled,
             ordinary,
             ladder: OnceLock::new(),
@@ -140,7 +148,13 @@ impl Demand {
 
     /// What these layers can cost the link. A few consoles can't make it carry more than their lines do.
     pub(super) fn charge(&self, layers: LayerSet) -> f64 {
-        self.cost.rate(layers).min(self.claims.most_bps())
+        self.cost.rate(layers & self.within_reach()).min(self.claims.most_bps())
+    }
+
+    /// The layers that the fastest line could carry. Consoles take equal layers lowest first.
+    pub(super) fn within_reach(&self) -> LayerSet {
+        let fastest_bps = self.claims.fastest_bps();
+        LayerSet::first(self.cost.needs_bps.partition_point(|it| *it <= fastest_bps) as LayerIndex)
     }
 }
 

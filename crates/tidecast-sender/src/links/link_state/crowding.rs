@@ -21,6 +21,8 @@ use crate::links::witnesses::Testimony;
 /// A load under this share of a link's room hardly fills it, so it then takes this many witnesses. Fewer may
 /// all have like lines, and can relieve a link by themselves.
 const LIGHT: (f64, usize) = (0.01, 6);
+/// A rise in its layers overflows a link within this long, if at all.
+const RISE: Duration = Duration::from_millis(1200);
 /// A higher link explains a lower one's loss if it has this share of it.
 const EXPLAINED: f64 = 0.67;
 /// Its reading comes up to this much later.
@@ -122,8 +124,18 @@ impl LinkState {
             Some(Verdict::Overflow { loss, .. }) if lost_above > EXPLAINED * loss => {
                 self.room.take_back(now, now - LATER_ABOVE);
             }
-            Some(Verdict::Overflow { heard, loss, carried }) => {
-                let (load_bps, least_bps) = (self.load_bps(heard - SLOT), self.least_bps());
+            Some(Verdict::Overflow { heard, loss, carried, is_brief }) => {
+                let (load_bps, mut least_bps) = (self.load_bps(heard - SLOT), self.least_bps());
+                // A brief overflow undoes a rise of the link's own layers, and no more.
+                if is_brief {
+                    let held_bps = |at| self.titles.values().map(|it| it.held_bps(at)).sum::<f64>();
+                    let before_bps = held_bps(heard - RISE);
+                    if held_bps(now) <= before_bps {
+                        return;
+                    }
+                    let control_bps = f64::from(self.total.consoles) * CONTROL_BPS;
+                    least_bps = least_bps.max((before_bps + control_bps) / CHANNEL_FILL + 1.0);
+                }
                 let overflow = Overflow { heard, carried_bps: carried * load_bps, loss, least_bps };
                 self.room.note(now, overflow, self.pace.hold);
             }
