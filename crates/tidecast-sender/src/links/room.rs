@@ -13,8 +13,8 @@ use tidecast_wire::time::Time;
 const CROWDED: Duration = Duration::from_secs(60);
 /// An estimate holds for this long before it grows, and up to the second if growth keeps failing.
 const HOLD: (Duration, Duration) = (Duration::from_secs(4), Duration::from_secs(16));
-/// Each failure makes it this much longer.
-const BACKOFF: f64 = 1.4;
+/// After so many failures in a row, each doubles it. Most troubles have ended by then.
+const PATIENT_FAILURES: u8 = 3;
 /// It grows in steps this far apart, which is about how long an overflow takes to show.
 const STEP: Duration = Duration::from_millis(1200);
 /// Neighbours' bursts starve a lower-effort class at any load, and its overflow harms nobody. So it
@@ -56,6 +56,9 @@ pub(super) struct Estimate {
     /// How long it holds before it grows.
     #[cbor(n(6), default)]
     hold_ms: u32,
+    /// How often in a row growth has found the link as it was.
+    #[cbor(n(7), default)]
+    failures: u8,
 }
 
 /// That a link has overflowed.
@@ -121,17 +124,17 @@ impl Room {
         if !is_settling {
             self.before = (room_bps as u64, now);
         }
-        let (held, first) = (Duration::from_millis(last.hold_ms.into()), HOLD.0);
-        let hold = match (rate_bps / last.rate_bps as f64 - 1.0).abs() < STEADY {
-            true if is_settling => held,
-            true => held.mul_f64(BACKOFF).clamp(first, HOLD.1),
-            false => first,
-        };
+        let is_steady = (rate_bps / last.rate_bps as f64 - 1.0).abs() < STEADY;
+        let failures =
+            if is_steady { last.failures.saturating_add((!is_settling).into()) } else { 0 };
+        let hold =
+            (HOLD.0 * (1 << failures.saturating_sub(PATIENT_FAILURES - 1).min(4))).min(HOLD.1);
         let estimate = Estimate {
             serial: last.serial.saturating_add(1),
             rate_bps: rate_bps as u64,
             floor_bps: floor_bps as u64,
             hold_ms: hold.max(least_hold).as_millis() as u32,
+            failures,
         };
         self.latest = Some((estimate, now));
     }
