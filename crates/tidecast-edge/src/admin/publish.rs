@@ -9,18 +9,20 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
 use serde::Serialize;
 use tidecast_fleet::Stamp;
 use tidecast_store::SourceFile;
 use tidecast_trust::{FleetDir, Role};
-use tidecast_wire::ids::{Name, ObjectId};
+use tidecast_wire::ids::{EdgeId, Name, ObjectId};
 use tidecast_wire::layout::Layout;
 use tokio::time::timeout;
 
-use super::link::ask_fleet;
+use super::link::{ask_edge, ask_fleet};
 use super::protocol::{Basis, BuildIndex, Listed, Prepared, PublishOptions, Request};
 use super::spread::{Spread, Supply, is_kept};
-use super::{Error, TitleStatus};
+use super::{Error, TitleStatus, majority};
 
 const PROGRESS_EVERY: Duration = Duration::from_millis(100);
 
@@ -129,6 +131,14 @@ async fn hash(
     }
 }
 
+/// The revocations that most of the edges know of. One that has just been revoked may still answer, and not know it.
+async fn revoked_by_most(fleet: &FleetDir, request: &Request, edges: &[EdgeId]) -> String {
+    let asked = edges.iter().map(|&edge| ask_edge::<Prepared>(fleet, edge, request));
+    let lists = FuturesUnordered::from_iter(asked)
+        .filter_map(async |answer| Some(fleet.parse_revocations(&answer.ok()?.revoked)?.to_pem()));
+    lists.take(majority(edges.len())).collect().await
+}
+
 struct Publish {
     fleet: FleetDir,
     name: Name,
@@ -146,8 +156,9 @@ impl Publish {
         let request = Request::Prepare { name: name.clone(), length, channels: options.channels };
         let prepared: Prepared = ask_fleet(fleet, &request).await?;
         // Connections go by the folder's list, and another admin may have added to the fleet's.
-        let publish =
-            Self { fleet: fleet.having_heard(&prepared.revoked), name, options, prepared };
+        let others = revoked_by_most(fleet, &request, &prepared.edges).await;
+        let fleet = fleet.having_heard(&(others + &prepared.revoked));
+        let publish = Self { fleet, name, options, prepared };
         publish.check_name(|existing| existing.bytes == length)?;
         publish.prepared.existing.iter().try_for_each(|title| check_channels(title, options))?;
         Ok(publish)
