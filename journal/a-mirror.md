@@ -56,3 +56,11 @@ It costs memory, as the rival takes 12 MiB. Several connections also fill a home
 - **I first kept to a cap by reading slowly,** as `curl --limit-rate` does. The sockets' buffers took the rest: 16 consoles that were allowed 12.0 Mbit/s drew the whole link of 15.5, and 7 of them were still draining their buffers 10 s after the server had stopped. A request now asks for a second of the cap, and is paid for first.
 - **I first kept two requests open at all times.** On a slow line the second holds minutes of bytes in memory, which a pause throws away. The next request now goes out when a second of bytes, or three round trips of them, is left.
 - **A download that stopped dropped the spans that were waiting for their turn.** On a busy machine a turn to the fleet fetched 17 MB of 60 again. They are now stored first, out of order.
+
+## What is left
+
+- A pin covers the build's files, and not its index. A server that lies can give a first install the wrong product, unless the launcher states it.
+- A cap holds only on average at a server that ignores ranges, since its body can only be read slowly.
+- An import sends the whole full title, where `publish` sends only what the edges lack.
+- A mirror has no single files, and the client speaks only HTTP/1.1. No real CDN has been tried.
+- The parser of branch files has had 165,000 runs of its fuzz target, without that target's last step, the index's decoder.
