@@ -82,7 +82,7 @@ The second showed the collapse of the whole beforehand. We ran the whole all the
 
 ## What stands in the way
 
-These causes are read from the logs and the code. None has been confirmed by removing it.
+These causes were read from the logs and the code. The first two were [later confirmed and removed](spare-time.md), and the third and fifth were traced there to other things.
 
 1. **Strain is all or nothing.** A shard whose datagrams wait is *strained*, and turns every newcomer away for many seconds. It does so when it merely waits for a core, or when the lab's switch is late. Shards give way to the edge's other threads, and here they ran for less time than they waited. Admission should follow the CPU that is spare.
 2. **Relays lose their leases at such edges.** They logged that no edge answered, or that it had closed their connection. A pass then brings no ticket, which would explain why the new passes did not help those homes. A relay's reports should come before any console.
