@@ -147,6 +147,7 @@ it is. Commit 400fe04 is version 0.1.0. The carousel is whole for the last time 
 | [Overload that lasts](overload-that-lasts.md) | Why did a release leave an edge overloaded for good? |
 | [Spare time](spare-time.md) | Why did five million consoles find half-idle edges shut, and what does a shard count instead? |
 | [The cost of an arrival](cost-of-an-arrival.md) | How far is a handshake from its floor, and why does that gap stand? |
+| [Departures from the draft](departures.md) | Why does the protocol differ from the draft, and from Flexicast? |
 | [Directions](directions.md) | How does a console reach its home edge with one handshake? |
 | [Scale](scale.md) | What did the largest runs find? |
 
