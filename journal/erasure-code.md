@@ -73,3 +73,11 @@ noise, so the simpler kernel stays. A pass already runs at about 60 GB/s, which 
 **The first benchmark of sealing** gave 3.0 GB/s against 5.4 for opening, and we suspected the cipher call. A profile showed
 `memmove`: the benchmark sealed blocks that were not in the cache, which a sender, having just proven them, never does. With
 the block warm it is 5.6.
+
+## What the code rests on
+
+The code combines three ideas that were published by 2003: LT codes, a precode of sparse and dense
+binary checks whose solution makes the code systematic, and decoding by inactivation. Patents from
+those years have passed their usual term of 20 years. It is not RaptorQ (RFC 6330) and has none of
+what that added later: symbols over GF(256), permanently inactive symbols, or its tables. No lawyer
+has checked this, so a provider that needs certainty should ask one.
