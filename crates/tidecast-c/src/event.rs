@@ -50,6 +50,8 @@ pub enum EventKind {
     Rerouted = 6,
     /// A launcher's download now comes from where `message` says: a `provider`, or the mirror.
     Supplier = 7,
+    /// The download is far slower than its line, for the cause in `message`.
+    Slow = 8,
 }
 
 /// An event, and the text that it points to.
@@ -104,6 +106,7 @@ impl Happening {
             }
             receiver::Event::NoMulticast(why) => (EventKind::NoMulticast, c_text(why)),
             receiver::Event::EdgeMisbehaved(how) => (EventKind::EdgeMisbehaved, c_text(how)),
+            receiver::Event::Slow(cause) => (EventKind::Slow, c_text(cause)),
             receiver::Event::Rerouted(route) => (EventKind::Rerouted, c_text(route)),
             // The rest are for the lab and audits.
             _ => return None,

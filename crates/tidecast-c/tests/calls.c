@@ -103,13 +103,13 @@ typedef struct {
     tidecast_status status;
     char message[300];
     const char *next_token;
-    _Atomic uint64_t events[6], told_proven, told_total, token_left;
+    _Atomic uint64_t events[9], told_proven, told_total, token_left;
     _Atomic tidecast_status reason;
 } job;
 
 static void note(void *context, const tidecast_event *event) {
     job *it = context;
-    CHECK(event->size == sizeof *event && event->kind < 6);
+    CHECK(event->size == sizeof *event && (event->kind < 6 || event->kind == TIDECAST_EVENT_KIND_SLOW));
     CHECK((event->kind == TIDECAST_EVENT_KIND_PROGRESS) == (strlen(event->message) == 0));
     if (event->kind == TIDECAST_EVENT_KIND_PROGRESS) {
         it->told_proven = event->proven_bytes;
@@ -762,21 +762,22 @@ static void launchers(void) {
     tidecast_launcher settings = {.size = sizeof settings, .mirror_url = "https://127.0.0.1:1", .mirror_keys = keys};
     INVALID(tidecast_client_new_launcher(&settings, &launcher), "mirror_keys");
     settings.mirror_keys = NULL;
+    char provider[20] = "";
+    OK(tidecast_client_new_launcher(&settings, &launcher));
+    FAILS(launch(launcher, provider), BAD_MIRROR, "hash");
+    tidecast_client_free(launcher);
+    settings.trust_mirror = 1;
     OK(tidecast_client_new_launcher(&settings, &launcher));
     OK(tidecast_client_renew_mirror(launcher, "https://127.0.0.1:2", headers));
     INVALID(tidecast_client_renew_mirror(launcher, "https://127.0.0.1:2", keys), "NAME: VALUE");
-    INVALID(tidecast_client_set_address(launcher, "here"), "address");
-    INVALID(tidecast_client_set_address(client, NULL), "new_launcher");
+    INVALID(tidecast_client_set_addresses(launcher, keys), "addresses");
+    INVALID(tidecast_client_set_addresses(client, NULL), "new_launcher");
     INVALID(tidecast_client_renew_token(launcher, "east", token), "not been added");
 
     bytes profile = contents("provider.toml");
     OK(tidecast_client_add_provider(launcher, "east", (char *)profile.start, profile.length, "stale"));
     OK(tidecast_client_renew_token(launcher, "east", token));
-    char provider[20] = "none yet";
-    OK(tidecast_client_set_address(launcher, "198.51.100.1"));
-    FAILS(launch(launcher, provider), BAD_MIRROR, "hash");
-    CHECK(strcmp(provider, "") == 0);
-    OK(tidecast_client_set_address(launcher, "192.0.2.1"));
+    OK(tidecast_client_set_addresses(launcher, (const char *[]){"2001:db8::1", "192.0.2.1", NULL}));
     OK(launch(launcher, provider));
     CHECK(strcmp(provider, "east") == 0 && same_files("small", "installed/small"));
     CHECK(system("rm -r tool installed && tidecast withdraw --fleet fleet tool") == 0);

@@ -141,6 +141,11 @@ impl From<Options> for Order {
 }
 
 impl Order {
+    /// Fails if it has a mirror that may not say which build a name stands for.
+    pub fn check_mirror(&self) -> Result<(), MirrorError> {
+        self.mirror.iter().try_for_each(|mirror| mirror.check_may_name(self.is_pinned))
+    }
+
     /// The only origin that can be used, unless both can.
     fn only_origin(&self) -> Result<Option<Origin>, MirrorError> {
         let Some(mirror) = &self.mirror else { return Ok(Some(Origin::Fleet)) };

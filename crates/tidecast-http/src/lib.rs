@@ -7,6 +7,7 @@ mod tunnel;
 use std::env;
 use std::error::Error as StdError;
 use std::io::{self, Read};
+use std::net::IpAddr;
 use std::time::Duration;
 
 use bytes::{Buf, Bytes};
@@ -106,8 +107,13 @@ impl Authorities {
 impl Client {
     /// It makes no connection yet.
     pub fn new(authorities: Authorities) -> Result<Self, Error> {
+        Self::bound_to(None, authorities)
+    }
+
+    /// The same, but it connects from an address of its own, and so only within that family.
+    pub fn bound_to(own: Option<IpAddr>, authorities: Authorities) -> Result<Self, Error> {
         check_proxies()?;
-        let direct = authorities.builder()?.build().map_err(unusable)?;
+        let direct = authorities.builder()?.local_address(own).build().map_err(unusable)?;
         // A thread that has looked up a name must not outlast a library that is unloaded.
         let mut runtime = Builder::new_current_thread();
         let runtime =

@@ -49,7 +49,7 @@ pub struct Fleet<'a> {
     /// Whether that build is wanted only as what a branch names.
     pub follows_branch: bool,
     pub arriving: Option<Arriving>,
-    /// It has one while it has both a provider and a mirror.
+    /// It has one while a launcher has chosen a provider.
     pub watch: Option<Watch>,
 }
 
@@ -84,7 +84,10 @@ type Outcome<S> = std::result::Result<S, console::Error>;
 impl Fleet<'_> {
     /// The wanted build's index, and any product that the fleet has given that build.
     pub fn fetch_index(&mut self) -> Result<(Index, Option<Product>)> {
-        self.index_of(&self.order.name.clone(), Need::Essential)
+        self.watch.iter().for_each(Watch::forget_build);
+        let (index, product) = self.index_of(&self.order.name.clone(), Need::Essential)?;
+        self.watch.iter().for_each(|watch| watch.note_build(index.full.owner.clone()));
+        Ok((index, product))
     }
 
     fn index_of(&mut self, name: &Name, need: Need) -> Result<(Index, Option<Product>)> {

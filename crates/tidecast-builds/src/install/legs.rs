@@ -6,13 +6,17 @@ use std::time::Duration;
 use tidecast_console::{self as console, Refusal};
 
 use super::fleet::Fleet;
-use super::guide::{Guide, Leg};
+use super::guide::{Ending, Guide, Leg};
 use super::watch::Watch;
 use crate::error::{Error, Result};
-use crate::launcher::{Launcher, Outside};
+use crate::launcher::{Choice, Launcher, Tried};
 
 /// The name of the provider of an install that was made from a profile.
 pub const UNNAMED: &str = "";
+
+/// With no address to go by, a provider whose edges have all been found silent gives way after the first of these.
+/// The last of them does so after the second if the install may use a mirror meanwhile.
+const SILENCE: (Duration, Duration) = (Duration::from_secs(3), Duration::from_secs(300));
 
 /// Does `work` until it ends for another reason than where the player is. Each time it starts from the index, so
 /// that two suppliers' builds are never mixed.
@@ -21,12 +25,14 @@ pub fn travel<T>(
     fleet: &mut Fleet,
     mut work: impl FnMut(&mut Fleet) -> Result<T>,
 ) -> Result<T> {
-    let mut outside = Outside::default();
+    let mut tried = Tried::default();
     // The provider whose tokens the control has.
     let mut holder = fleet.order.profile.is_some().then(|| UNNAMED.to_owned());
     fleet.order.mirror = launcher.mirror().cloned();
+    fleet.order.check_mirror().map_err(console::Error::from)?;
     loop {
-        let provider = launcher.choose(&launcher.place(), &outside);
+        let choice = launcher.choose(&launcher.place(), &tried);
+        let provider = choice.as_ref().map(|it| it.provider.clone());
         if provider.is_none() && launcher.mirror().is_none() {
             return Err(console::Error::Refused(Refusal::Outsider).into());
         }
@@ -39,12 +45,13 @@ pub fn travel<T>(
         }
         fleet.order.token = token;
         fleet.order.profile = provider.as_ref().map(|it| (*it.profile).clone());
-        let watched = provider.as_ref().filter(|_| launcher.mirror().is_some());
-        fleet.watch = watched.map(|it| Watch::new(launcher, it, fleet.order.name.clone()));
+        let watch = |it| Watch::new(launcher, it, fleet.order.name.clone(), fleet.control.clone());
+        fleet.watch = choice.as_ref().map(watch);
         let guide = Guide::start(Leg {
             launcher: launcher.clone(),
             provider: provider.clone(),
-            outside: outside.clone(),
+            tried: tried.clone(),
+            patience: choice.as_ref().and_then(|it| patience(it, launcher)),
             watch: fleet.watch.clone(),
             order: fleet.order.clone(),
             sockets: fleet.sockets,
@@ -52,16 +59,29 @@ pub fn travel<T>(
         })?;
         let outcome = work(fleet);
         fleet.end_leg();
-        drop(guide);
-        match (outcome, provider) {
-            (Err(Error::Download(console::Error::Cancelled)), _)
-                if fleet.control.is_redirected() => {}
-            (Err(Error::Download(console::Error::Refused(Refusal::Outsider))), Some(provider)) => {
+        match (outcome, guide.stop(), choice) {
+            (Err(Error::Download(console::Error::Refused(Refusal::Outsider))), _, Some(choice)) => {
                 launcher.doubt_place(Duration::ZERO);
-                outside.add(&provider, launcher.place());
+                tried.note_outside(&choice.provider, launcher.place());
             }
-            (outcome, _) => return outcome,
+            (
+                Err(Error::Download(console::Error::Cancelled | console::Error::Refused(_))),
+                ending,
+                choice,
+            ) if fleet.control.is_redirected() => {
+                let silent = choice.filter(|_| ending == Ending::Silence);
+                silent.into_iter().for_each(|it| tried.note_silent(&it, launcher.place()));
+            }
+            (outcome, ..) => return outcome,
         }
         fleet.control.begin_again();
+    }
+}
+
+fn patience(choice: &Choice, launcher: &Launcher) -> Option<Duration> {
+    match (choice.has_next, choice.silent.is_empty(), launcher.mirror()) {
+        (false, true, _) => None,
+        (false, false, Some(_)) => Some(SILENCE.1),
+        (true, ..) | (false, false, None) => Some(SILENCE.0),
     }
 }

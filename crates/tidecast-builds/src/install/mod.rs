@@ -243,7 +243,6 @@ impl Install {
                 // Edges may disagree about a branch for a moment, and a crowd must not spin meanwhile.
                 repeats = if given_up == Some(index.build) { repeats + 1 } else { 0 };
                 fleet.rest(repeats)?;
-                fleet.watch.iter().for_each(|watch| watch.note_build(index.full.owner.clone()));
                 fleet.full = Some(index.full.clone());
                 fleet.control.note_size(index.size);
                 fleet.outwaits_expiry = true;

@@ -1,12 +1,16 @@
-//! Tells one [`Fallback`] what a provider's edges say to all of an install's downloads, and keeps its bar on the disk.
+//! Tells one [`Fallback`] what a provider's edges say to all of an install's downloads, keeps its bar on the disk, and
+//! turns the install as it says.
+//!
+//! The install is turned under the same lock as the rule is changed, so no request reaches the mirror after a bar.
 
 use std::sync::{Arc, Mutex};
 
-use tidecast_console::{Download, Event, Fallback, Name, Refusal, Way};
+use tidecast_console::{Download, Event, Fallback, Name, Origin, Refusal, Way};
 use tidecast_net::now;
 use tidecast_wire::allowance::Allowance;
 
-use crate::launcher::{Launcher, Provider, Refusals};
+use super::control::InstallControl;
+use crate::launcher::{Choice, Launcher, Provider, Refusals};
 use crate::lock::lock;
 use crate::update::is_withheld;
 
@@ -28,51 +32,105 @@ pub struct Verdict {
     pub way: Way,
     pub is_checking: bool,
     pub is_waiting: bool,
+    /// Whether an edge has ever served or refused the player.
+    pub has_answered: bool,
     pub bar: Option<Refusal>,
 }
 
 struct State {
     fallback: Fallback,
-    refusals: Refusals,
-    /// The name that was asked for, and that of the build which a branch has led to.
+    control: InstallControl,
+    origin: Origin,
+    /// It keeps none if it has no mirror to bar.
+    refusals: Option<Refusals>,
+    /// Until this provider answers, the player may be a customer of these others.
+    others_refusals: Vec<Refusals>,
+    /// The name that was asked for, and then that of the build which its index has led to.
     names: Vec<Name>,
+    index: Index,
+    has_answered: bool,
+    /// Whether the fleet has said anything of the game since the install last turned to the mirror.
+    is_back: bool,
+}
+
+/// Who has said which build is wanted.
+#[derive(Clone, Copy, PartialEq)]
+enum Index {
+    Awaited,
+    FromFleet,
+    FromMirror,
 }
 
 impl Watch {
-    pub fn new(launcher: &Launcher, provider: &Provider, name: Name) -> Self {
-        let outage = provider.profile.outage.unwrap_or_default();
-        let newcomer = Allowance { wait: outage.wait.0, rate_bps: outage.rate.0 };
-        let fallback = Fallback::new(newcomer, rand::random());
-        Self(Arc::new(
-            State { fallback, refusals: launcher.refusals_of(provider), names: vec![name] }.into(),
-        ))
+    pub fn new(launcher: &Launcher, choice: &Choice, name: Name, control: InstallControl) -> Self {
+        let has_mirror = launcher.mirror().is_some();
+        let refusals_of = |it: &Provider| has_mirror.then(|| launcher.refusals_of(it));
+        let state = State {
+            fallback: Fallback::new(newcomers_allowance(choice, has_mirror), rand::random()),
+            control,
+            origin: Origin::Fleet,
+            refusals: refusals_of(&choice.provider),
+            others_refusals: choice.silent.iter().filter_map(refusals_of).collect(),
+            names: vec![name],
+            index: Index::Awaited,
+            has_answered: false,
+            is_back: false,
+        };
+        Self(Arc::new(state.into()))
     }
 
     pub fn attach(&self, download: Download, need: Need) -> Download {
         let state = self.0.clone();
-        download.observe(move |event| lock(&state).hear(event, need))
+        download.observe(move |event| {
+            let mut state = lock(&state);
+            if matches!(event, Event::Offered) && state.index == Index::Awaited {
+                state.index = Index::FromFleet;
+            }
+            state.hear(event, need)
+        })
     }
 
-    /// A preload is not refused with its build, so that has only its own name.
+    /// The same for a look-up that only checks whether the fleet is back. Its offer says nothing of any one build.
+    pub fn attach_check(&self, download: Download) -> Download {
+        let state = self.0.clone();
+        download.observe(move |event| {
+            let mut state = lock(&state);
+            let build = state.names.split_off(1);
+            state.hear(event, Need::Essential);
+            state.names.extend(build);
+        })
+    }
+
+    /// Says that the index is about to be fetched. A refusal of the last build stays on the disk.
+    pub fn forget_build(&self) {
+        let mut state = lock(&self.0);
+        state.names.truncate(1);
+        state.index = Index::Awaited;
+    }
+
+    /// Says that the index has come. A preload is not refused with its build, so that keeps only its own name.
     pub fn note_build(&self, build: Name) {
         let mut state = lock(&self.0);
         if !state.names[0].is_preview() {
-            state.names.truncate(1);
             state.names.push(build);
-            state.recall();
         }
+        match state.index {
+            Index::FromFleet if state.fallback.bar().is_none() => state.lift(),
+            Index::FromFleet => {}
+            Index::Awaited | Index::FromMirror => {
+                state.index = Index::FromMirror;
+                state.recall();
+            }
+        }
+        state.steer();
     }
 
     pub fn run(&self) -> Verdict {
         let mut state = lock(&self.0);
-        // Another run may have been refused at any time until now.
-        if state.fallback.is_waiting() {
-            state.recall();
-        }
-        let (fallback, now) = (&mut state.fallback, now());
-        let way = fallback.run(now);
-        let (is_checking, is_waiting) = (fallback.is_checking(now), fallback.is_waiting());
-        Verdict { way, is_checking, is_waiting, bar: fallback.bar() }
+        let way = state.steer();
+        let State { fallback, has_answered, .. } = &*state;
+        let (is_checking, is_waiting) = (fallback.is_checking(now()), fallback.is_waiting());
+        Verdict { way, is_checking, is_waiting, has_answered: *has_answered, bar: fallback.bar() }
     }
 }
 
@@ -86,23 +144,86 @@ impl State {
             Event::Offered | Event::Allowance(_) => is_foreign && before.is_some_and(is_withheld),
             _ => false,
         };
-        if says_nothing_of_build {
-            return self.fallback.note_life();
+        match says_nothing_of_build {
+            true => self.fallback.note_life(),
+            false => self.fallback.hear(now(), event),
         }
-        self.fallback.hear(now(), event);
         match (self.fallback.bar(), event) {
-            (Some(reason), _) if before != Some(reason) => self.refusals.store(&self.names, reason),
-            (None, Event::Offered) if !is_foreign => self.refusals.lift(&self.names),
-            (None, _) if before.is_some() => self.refusals.lift(&self.names),
+            (Some(reason), _) if before != Some(reason) => {
+                self.refusals.iter().for_each(|it| it.store(&self.names, reason))
+            }
+            (None, Event::Offered) if !is_foreign => self.lift(),
+            (None, _) if before.is_some() => self.lift(),
             _ => {}
         }
+        match *event {
+            Event::Refused {
+                reason: None | Some(Refusal::NoQuorum | Refusal::Draining), ..
+            } => {}
+            Event::Refused { reason: Some(reason), .. } => self.note_answer(is_withheld(reason)),
+            Event::Offered => self.note_answer(true),
+            Event::Progress(_) => self.note_answer(false),
+            _ => {}
+        }
+        self.steer();
+    }
+
+    fn note_answer(&mut self, is_of_game: bool) {
+        (self.has_answered, self.is_back) = (true, self.is_back || is_of_game);
+        self.others_refusals.clear();
+    }
+
+    fn steer(&mut self) -> Way {
+        // Another run may have been refused at any time until now.
+        if self.fallback.is_waiting() {
+            self.recall();
+        }
+        let way = self.fallback.run(now());
+        // An outsider's download asks the fleet and fails, and the install then chooses again.
+        let origin = match way {
+            Way::Outage { rate_bps } => Origin::Mirror { cap_bps: Some(rate_bps) },
+            Way::Fleet | Way::Outsider => Origin::Fleet,
+        };
+        if origin != Origin::Fleet {
+            self.is_back = false;
+            if self.names.len() == 1 && self.index == Index::FromFleet {
+                self.index = Index::Awaited;
+            }
+        }
+        // The fleet's branch may name another build than the mirror's, and it may lack that one.
+        if self.is_back && self.index == Index::FromMirror {
+            self.control.redirect();
+        }
+        if std::mem::replace(&mut self.origin, origin) != origin {
+            self.control.turn_to(origin);
+        }
+        way
+    }
+
+    fn lift(&self) {
+        self.refusals.iter().for_each(|it| it.lift(&self.names));
     }
 
     fn recall(&mut self) {
+        let mut all = self.refusals.iter().chain(&self.others_refusals);
         if self.fallback.bar().is_none()
-            && let Some(reason) = self.refusals.find(&self.names)
+            && let Some(reason) = all.find_map(|it| it.find(&self.names))
         {
             self.fallback.recall(reason);
         }
+    }
+}
+
+/// The least that any provider which may be the player's allows, and nothing while one has yet to be tried.
+fn newcomers_allowance(choice: &Choice, has_mirror: bool) -> Allowance {
+    let all = choice
+        .silent
+        .iter()
+        .chain([&choice.provider])
+        .map(|it| it.profile.outage.unwrap_or_default());
+    let rate = all.clone().map(|it| it.rate.0).min().filter(|_| has_mirror && !choice.has_next);
+    Allowance {
+        wait: all.map(|it| it.wait.0).max().unwrap_or_default(),
+        rate_bps: rate.unwrap_or(0),
     }
 }

@@ -1,11 +1,11 @@
-//! Keeps the player's public address up to date.
+//! Keeps the player's public addresses up to date.
 
-use std::net::IpAddr;
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 use std::ops::Range;
 use std::sync::Mutex;
 use std::time::Duration;
 
-use tidecast_console::Mirror;
+use tidecast_console::{ConsoleProfile, Mirror};
 use tidecast_http::{Client, Request, StatusCode, Url};
 use tidecast_net::{now, own_addresses};
 use tidecast_wire::time::Time;
@@ -23,10 +23,18 @@ const LONGEST_ANSWER: usize = 128;
 /// Where the player is, as far as that is known.
 #[derive(Clone, Default, PartialEq)]
 pub struct Place {
-    /// The public address.
-    pub address: Option<IpAddr>,
+    /// The public addresses.
+    pub addresses: Vec<IpAddr>,
+    /// The families in which the player may have one that is not known.
+    unknown: Vec<Family>,
     /// The machine's own addresses, which change with its network.
     own: Vec<IpAddr>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Family {
+    V4,
+    V6,
 }
 
 /// Why a URL can't be asked for the player's address.
@@ -36,7 +44,7 @@ pub struct InvalidUrl;
 
 #[derive(Default)]
 pub(super) struct Locator {
-    stated: Mutex<Option<IpAddr>>,
+    stated: Mutex<Vec<IpAddr>>,
     /// This is held while a question is out, so that installs share its answer.
     service: Mutex<Option<Service>>,
 }
@@ -44,22 +52,68 @@ pub(super) struct Locator {
 struct Service {
     url: Url,
     last: Place,
+    /// The families that it last asked by, and whether the machine's addresses have changed since its last answer.
+    families: Vec<Family>,
+    is_outdated: bool,
     asked: Time,
     due: Time,
     failures: u32,
 }
 
+impl Place {
+    /// Whether the player is known not to be a provider's customer, given that none of its prefixes holds an address.
+    pub fn rules_out(&self, profile: &ConsoleProfile) -> bool {
+        let is_judged = self.addresses.iter().any(|it| Family::of(*it).is_in(profile));
+        let is_open = self.unknown.iter().any(|family| family.is_in(profile));
+        !profile.prefixes.is_empty() && (is_judged || !is_open)
+    }
+}
+
+impl Family {
+    pub const BOTH: [Self; 2] = [Self::V4, Self::V6];
+
+    fn of(address: IpAddr) -> Self {
+        if address.to_canonical().is_ipv4() { Self::V4 } else { Self::V6 }
+    }
+
+    pub fn is_in(self, profile: &ConsoleProfile) -> bool {
+        profile.prefixes.iter().any(|it| Self::of(it.addr()) == self)
+    }
+
+    /// Whether a machine with these addresses may reach others by it.
+    fn is_usable(self, own: &[IpAddr]) -> bool {
+        let is_local = |it: &IpAddr| {
+            it.is_loopback() || matches!(it, IpAddr::V6(it) if it.is_unicast_link_local())
+        };
+        own.iter().any(|it| Self::of(*it) == self && !is_local(it))
+    }
+
+    fn wildcard(self) -> IpAddr {
+        match self {
+            Self::V4 => Ipv4Addr::UNSPECIFIED.into(),
+            Self::V6 => Ipv6Addr::UNSPECIFIED.into(),
+        }
+    }
+}
+
 impl Locator {
     pub fn set_url(&self, url: &str) -> Result<(), InvalidUrl> {
         let url = Url::parse(url).ok().filter(|it| matches!(it.scheme(), "https" | "http"));
-        let (last, asked, due, failures) = Default::default();
-        *lock(&self.service) =
-            Some(Service { url: url.ok_or(InvalidUrl)?, last, asked, due, failures });
+        let (last, families, is_outdated, asked, due, failures) = Default::default();
+        *lock(&self.service) = Some(Service {
+            url: url.ok_or(InvalidUrl)?,
+            last,
+            families,
+            is_outdated,
+            asked,
+            due,
+            failures,
+        });
         Ok(())
     }
 
-    pub fn state_address(&self, address: Option<IpAddr>) {
-        *lock(&self.stated) = address;
+    pub fn state_addresses(&self, addresses: &[IpAddr]) {
+        *lock(&self.stated) = addresses.into();
     }
 
     pub fn doubt(&self, within: Duration) {
@@ -69,16 +123,19 @@ impl Locator {
         }
     }
 
-    /// It asks only if the address `matters`, and trusts the same authorities as the `mirror`.
-    pub fn place(&self, matters: bool, mirror: Option<&Mirror>) -> Place {
-        let (address, own) = (*lock(&self.stated), own_addresses());
-        if address.is_some() || !matters {
-            return Place { address, own };
+    /// It asks by each of the `families`, and trusts the same authorities as the `mirror`.
+    pub fn place(&self, families: &[Family], mirror: Option<&Mirror>) -> Place {
+        let (addresses, own) = (lock(&self.stated).clone(), own_addresses());
+        if !addresses.is_empty() || families.is_empty() {
+            return Place { addresses, unknown: Vec::new(), own };
         }
         let mut service = lock(&self.service);
-        let Some(service) = &mut *service else { return Place { address, own } };
-        if own != service.last.own {
-            (service.last.own, service.due, service.failures) = (own, now(), 0);
+        let Some(service) = &mut *service else {
+            return Place { addresses, unknown: families.into(), own };
+        };
+        if own != service.last.own || families != service.families {
+            (service.last.own, service.families) = (own, families.into());
+            (service.is_outdated, service.due, service.failures) = (true, now(), 0);
         }
         if now() >= service.due {
             service.ask(mirror);
@@ -88,27 +145,47 @@ impl Locator {
 }
 
 impl Service {
-    /// After a failure the last address stands, since the provider's edges would say if it were wrong.
+    /// After a failure the last addresses stand, since the provider's edges would say if they were wrong.
     fn ask(&mut self, mirror: Option<&Mirror>) {
-        let gap = match ask(self.url.clone(), mirror) {
-            Ok(address) => {
-                (self.last.address, self.failures) = (Some(address), 0);
-                rand::random_range(RENEWAL)
-            }
-            Err(cause) => {
-                tracing::warn!(%cause, "can't learn the public address");
-                let gap = RETRY.0.saturating_mul(2u32.saturating_pow(self.failures)).min(RETRY.1);
-                self.failures += 1;
-                gap.mul_f64(rand::random_range(1.0..1.5))
-            }
+        let answers = self.families.iter().filter_map(|family| {
+            let answer = ask(self.url.clone(), *family, mirror);
+            answer
+                .inspect_err(|cause| tracing::debug!(%cause, "no public address in a family"))
+                .ok()
+        });
+        let mut addresses = Vec::from_iter(answers);
+        let lacks = |all: &[IpAddr], family| all.iter().all(|it| Family::of(*it) != family);
+        let gap = if addresses.is_empty() {
+            tracing::warn!("the URL for the public address gives none");
+            let gap = RETRY.0.saturating_mul(2u32.saturating_pow(self.failures)).min(RETRY.1);
+            (addresses, self.failures) = (self.last.addresses.clone(), self.failures + 1);
+            gap.mul_f64(rand::random_range(1.0..1.5))
+        } else {
+            let is_same_network = !std::mem::take(&mut self.is_outdated);
+            let stands = |old: &&IpAddr| is_same_network && lacks(&addresses, Family::of(**old));
+            addresses.extend(Vec::from_iter(self.last.addresses.iter().filter(stands)));
+            addresses.sort();
+            self.failures = 0;
+            rand::random_range(RENEWAL)
         };
-        (self.asked, self.due) = (now(), now() + gap);
+        let is_unknown = |family: &Family| {
+            lacks(&addresses, *family) && (addresses.is_empty() || family.is_usable(&self.last.own))
+        };
+        self.last.unknown = self.families.iter().copied().filter(is_unknown).collect();
+        (self.last.addresses, self.asked, self.due) = (addresses, now(), now() + gap);
     }
 }
 
 /// Each question has a new connection, as an old one may still go by the last network.
-fn ask(url: Url, mirror: Option<&Mirror>) -> Result<IpAddr, Box<dyn std::error::Error>> {
-    let client = Client::new(mirror.map(Mirror::authorities).unwrap_or_default())?;
+fn ask(
+    url: Url,
+    family: Family,
+    mirror: Option<&Mirror>,
+) -> Result<IpAddr, Box<dyn std::error::Error>> {
+    let client = Client::bound_to(
+        Some(family.wildcard()),
+        mirror.map(Mirror::authorities).unwrap_or_default(),
+    )?;
     let (allows_http, (headers, credentials)) = (url.scheme() == "http", Default::default());
     let request = Request { url, headers, credentials, allows_http, patience: PATIENCE };
     let began = now();

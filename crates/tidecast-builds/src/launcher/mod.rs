@@ -1,15 +1,16 @@
 //! All that a launcher knows of where games come from: its providers, its mirror and the player's address.
 
+mod choice;
 mod locator;
 mod refusals;
 
-use std::collections::BTreeSet;
 use std::net::IpAddr;
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use locator::Locator;
+pub use choice::{Choice, Provider, Tried};
+use locator::{Family, Locator};
 pub use locator::{InvalidUrl, Place};
 pub use refusals::Refusals;
 use tidecast_console::{ConsoleProfile, Mirror};
@@ -25,20 +26,6 @@ pub struct Launcher {
     mirror: Option<Mirror>,
     locator: Arc<Locator>,
     state_folder: Option<PathBuf>,
-}
-
-#[derive(Clone)]
-pub struct Provider {
-    pub name: String,
-    pub profile: Arc<ConsoleProfile>,
-    pub token: String,
-}
-
-/// The providers whose edges have called the player an outsider, and where the player then was.
-#[derive(Clone, Default)]
-pub struct Outside {
-    place: Place,
-    providers: BTreeSet<String>,
 }
 
 impl Launcher {
@@ -84,11 +71,12 @@ impl Launcher {
             .is_some()
     }
 
-    /// States the player's public address, as a login service saw it, or takes that back. It overrides any URL.
+    /// States the player's public addresses, one for each family that the home has, and overrides any URL. An empty
+    /// list takes that back.
     ///
     /// While no address is known, providers are tried in the order in which they were added.
-    pub fn set_address(&self, address: Option<IpAddr>) {
-        self.locator.state_address(address);
+    pub fn set_addresses(&self, addresses: &[IpAddr]) {
+        self.locator.state_addresses(addresses);
     }
 
     pub(crate) fn mirror(&self) -> Option<&Mirror> {
@@ -105,8 +93,10 @@ impl Launcher {
 
     /// Where the player is. It may take a few seconds to find out.
     pub(crate) fn place(&self) -> Place {
-        let matters = lock(&self.providers).iter().any(|it| !it.profile.prefixes.is_empty());
-        self.locator.place(matters, self.mirror.as_ref())
+        let has_prefixes =
+            |family: Family| lock(&self.providers).iter().any(|it| family.is_in(&it.profile));
+        let families = Vec::from_iter(Family::BOTH.into_iter().filter(|it| has_prefixes(*it)));
+        self.locator.place(&families, self.mirror.as_ref())
     }
 
     /// Has the address asked for again within a time, since a new network may give the machine its old private one.
@@ -114,26 +104,7 @@ impl Launcher {
         self.locator.doubt(within);
     }
 
-    /// The provider with the longest prefix that holds the address. Of equals, it is the first.
-    pub(crate) fn choose(&self, place: &Place, outside: &Outside) -> Option<Provider> {
-        let providers = lock(&self.providers);
-        let willing = providers.iter().filter(|it| !outside.is_of(it, place));
-        let length =
-            |it: &Provider| place.address.map_or(Some(0), |at| it.profile.match_length(at));
-        let matches = willing.filter_map(|it| Some((length(it)?, it)));
-        matches.rev().max_by_key(|(length, _)| *length).map(|(_, provider)| provider.clone())
-    }
-}
-
-impl Outside {
-    pub fn add(&mut self, provider: &Provider, place: Place) {
-        if self.place != place {
-            *self = Self { place, providers: BTreeSet::new() };
-        }
-        self.providers.insert(provider.name.clone());
-    }
-
-    fn is_of(&self, provider: &Provider, place: &Place) -> bool {
-        self.place == *place && self.providers.contains(&provider.name)
+    pub(crate) fn choose(&self, place: &Place, tried: &Tried) -> Option<Choice> {
+        tried.choose(&lock(&self.providers), place)
     }
 }

@@ -120,17 +120,20 @@ pub unsafe extern "C" fn tidecast_client_renew_mirror(
     })
 }
 
-/// Tells a launcher the player's public IP address as text, or takes that back with NULL. It overrides `address_url`, and
-/// running downloads follow it. While no address is known, providers are tried in the order in which they were added.
+/// Tells a launcher the player's public IP addresses as text, one for each family that the home has, and then NULL. They
+/// override `address_url`, and running downloads follow them. A list that is NULL takes them back. While no address is
+/// known, providers are tried in the order in which they were added.
 #[unsafe(no_mangle)]
-pub unsafe extern "C" fn tidecast_client_set_address(
+pub unsafe extern "C" fn tidecast_client_set_addresses(
     client: Option<&Client>,
-    address: *const c_char,
+    addresses: *const *const c_char,
 ) -> Status {
     guard(|| {
         // SAFETY: the header's rules.
-        let address = unsafe { optional_text(address, "address") }?.map(str::parse);
-        launcher_of(client)?.0.set_address(address.transpose().map_err(bad("address"))?);
+        let addresses = unsafe { texts(addresses, "addresses") }?.into_iter();
+        let addresses: Result<Vec<_>> =
+            addresses.map(|it| it.parse().map_err(bad("addresses"))).collect();
+        launcher_of(client)?.0.set_addresses(&addresses?);
         Ok(())
     })
 }

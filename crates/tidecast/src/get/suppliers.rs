@@ -36,9 +36,9 @@ pub struct SupplierOptions {
     /// The identity to download as, when the token comes from --fleet. The default is a new one
     #[arg(long, value_name = "CONSOLE_ID", conflicts_with = "token_file")]
     console: Option<ConsoleId>,
-    /// This machine's public address, by which a profile is picked. Without one, they are tried in turn
+    /// This machine's public address, by which a profile is picked. Give one for each family. With none, they are tried in turn
     #[arg(long, value_name = "IP", requires = "profile")]
-    address: Option<IpAddr>,
+    address: Vec<IpAddr>,
     /// A URL that answers with that address as text. It is asked again when the network changes
     #[arg(long, value_name = "URL", requires = "profile", conflicts_with = "address")]
     address_url: Option<String>,
@@ -80,14 +80,14 @@ impl SupplierOptions {
             }
         }
         let mut launcher = Launcher::new();
-        launcher.set_address(self.address);
+        launcher.set_addresses(&self.address);
         if let Some(url) = &self.address_url {
             launcher = launcher.locating_by(url)?;
         }
         if let Some(followed) = &mirror {
             launcher = launcher.with_mirror(followed.mirror.clone());
         }
-        let has_address = self.address.is_some() || self.address_url.is_some();
+        let has_address = !self.address.is_empty() || self.address_url.is_some();
         let has_choice = providers.len() > 1 || mirror.is_some() || has_address;
         let present = (!providers.is_empty()).then_some(0);
         Ok(Suppliers { providers, present, mirror, launcher: has_choice.then_some(launcher) })
