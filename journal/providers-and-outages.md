@@ -38,10 +38,24 @@ From the mirror, a console looks its title up for 6 s, and then rests for 0 to 1
 - **"Edges answer, but no handshake ends" was taken for a sign of life.** The dialer said it for the rest of a search after any one answer, even "no majority". It now needs an edge that has said within 10 s that it is open.
 - **The profile's new field was left out of its encoding when empty,** so that 0.6 could read `console.toml`. The lab passes profiles in a format that can't leave fields out, and every whole console failed until that was mended.
 
+## What a tester found
+
+The rule itself held. All five faults were in what fed it or obeyed it, and each has a script in `tests/regressions/launchers`.
+
+| Fault | Cause | Fix |
+|---|---|---|
+| A withdrawn hotfix came from the mirror, 12 times in 12 | Its bar is recalled once the mirror's index names it, and a thread turned the install away up to 100 ms later | The install is turned under the lock that changes the rule |
+| A build that had been put off came from it | The offer of the branch's earlier build lifted the later one's bar too | A build's name is dropped before each fetch of the index |
+| An install waited for ever after the fleet's return | The mirror had named a build that the fleet never imported | An install whose index is the mirror's begins again when the fleet speaks |
+| Every home with IPv6 skipped a provider that lists only IPv4 | The URL was asked once, by whichever family the system prefers | It is asked by each family, and a provider is ruled out only by an address of a family that it lists |
+| With no address, a silent first provider hid the second, and its ban | Only a refusal moved the player on, and most fleets are silent to outsiders | Silence does too. The mirror is used only once all have been tried, under all their bars and the least of their rates |
+
+A mirror with no key, pin or trust is now refused at the start. Beside a fleet it had been accepted, and then could not be used when it was needed.
+
 ## The player's address
 
 The library can't see its public address, so it is told, or asks a URL of the platform's. Asking every provider's edges would show each where the player is, and most don't answer from outside. The machine's own address is private in most homes, and a wrong "no provider" sends a crowd to the mirror at full speed.
-So with no address, profiles are tried in order, and only an edge's word moves the player on. The price is that a player with no provider has a newcomer's rate while the platform's URL is down and the first provider is silent.
+So with no address, profiles are tried in order. The price is that a player with no provider has a newcomer's rate while the platform's URL is down and any provider is silent.
 
 A change of provider ends the install's downloads, and begins again from the index. Swapping profiles inside a download would have saved a look at the folder, but two fleets' branches may differ.
 
@@ -66,3 +80,7 @@ So the random return costs the slowest about 14 s, in which a real console has i
 | Consoles, and the link | Allowed, and taken | Silent mirror reported | Back with the fleet, from its start |
 |---|---|---|---|
 | 16, 16 Mbit/s | 12.0 and 11.6 Mbit/s | 2.2 to 3.0 s | 3.8 to 18.4 s |
+| 64, 64 Mbit/s | 48.0 and 46.3 Mbit/s | 2.0 to 3.0 s | 3.5 to 19.2 s |
+
+The Rust example installed Wesnoth's data, 207 MB, and its next version from each of two fleets and from the mirror, and each copy was exact. With its edge killed 1.8 s into an install, it finished 18 s later, and took 69 MB of about 126 from the mirror.
+Choosing a provider by a URL added about 15 ms to `get --dry-run`. Whole installs took 5.1, 5.6 and 5.9 s that way, and 5.1, 5.2 and 5.5 s with one profile and no mirror.

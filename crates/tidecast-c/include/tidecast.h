@@ -148,6 +148,8 @@ enum tidecast_event_kind
     TIDECAST_EVENT_KIND_REROUTED = 6,
     // A launcher's download now comes from where `message` says: a `provider`, or the mirror.
     TIDECAST_EVENT_KIND_SUPPLIER = 7,
+    // The download is far slower than its line, for the cause in `message`.
+    TIDECAST_EVENT_KIND_SLOW = 8,
 };
 #ifndef __cplusplus
 #if __STDC_VERSION__ >= 202311L
@@ -679,10 +681,11 @@ tidecast_status tidecast_client_renew_mirror(const struct tidecast_client *clien
                                              const char *url,
                                              const char *const *headers);
 
-// Tells a launcher the player's public IP address as text, or takes that back with NULL. It overrides `address_url`, and
-// running downloads follow it. While no address is known, providers are tried in the order in which they were added.
-tidecast_status tidecast_client_set_address(const struct tidecast_client *client,
-                                            const char *address);
+// Tells a launcher the player's public IP addresses as text, one for each family that the home has, and then NULL. They
+// override `address_url`, and running downloads follow them. A list that is NULL takes them back. While no address is
+// known, providers are tried in the order in which they were added.
+tidecast_status tidecast_client_set_addresses(const struct tidecast_client *client,
+                                              const char *const *addresses);
 
 // Calls `each` for every paused download that has files in `folder`, oldest first. With a NULL
 // folder, it lists those of storages that have no `scratch_path`. `context` may be NULL.

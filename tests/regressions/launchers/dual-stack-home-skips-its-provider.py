@@ -17,7 +17,9 @@ fleet = Fleet(platform, "east", [1], f"{v4(200)}/29")
 write("game-1", {"levels": noise(1, 5 * MB)})
 platform.release("game-1", "live", fleet)
 conf = Path("nginx.conf").read_text().replace("listen 443 ssl;", "listen 80; listen [::]:80;")
-Path("login.conf").write_text(conf.replace("nginx.pid", "login.pid").replace("access_log requests short", "access_log off"))
+Path("login.conf").write_text(
+    conf.replace("nginx.pid", "login.pid").replace("access_log requests short", "access_log off")
+)
 background(["nginx", "-p", platform.root, "-c", "login.conf", "-e", "stderr"], "login.log")
 Path("hosts").write_text(f"{v4(99)} login.example\n" + ("" if CONTROL else f"{v6(99)} login.example\n"))
 sh("mount --bind hosts /etc/hosts")  # Only in the script's own namespace.
@@ -32,4 +34,6 @@ good, banned = (platform.get(home, "live", it, (fleet, it), options=options) for
 need(good.has_installed("game-1"), good.log())
 has_it = banned.has_installed("game-1", 30)
 say(good.log(), banned.log())
-verdict(platform.sent_to(200), f"the mirror sent {platform.sent_to(200)} bytes; the revoked player has the game: {has_it}")
+verdict(
+    platform.sent_to(200), f"the mirror sent {platform.sent_to(200)} bytes; the revoked player has the game: {has_it}"
+)

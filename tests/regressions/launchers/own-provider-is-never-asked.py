@@ -15,7 +15,10 @@ west = Fleet(platform, "west", [2], f"{v4(208)}/29")
 east.allow_newcomers("5s", "2Mbit")
 write("game-1", {"levels": noise(1, 100_000)})
 platform.release("game-1", "live", east, west)
-sh(f"nft 'table ip wall {{ chain in {{ type filter hook input priority 0; ip saddr {v4(208)}/29 drop; }}; }}'", on="edge1")
+sh(
+    f"nft 'table ip wall {{ chain in {{ type filter hook input priority 0; ip saddr {v4(208)}/29 drop; }}; }}'",
+    on="edge1",
+)
 west.token_file("banned")
 west.admin("revoke banned")
 home = host("home", 208)
@@ -33,4 +36,6 @@ for fleet in east, west:
 plain, banned = Player(home, [platform.program, *words], "plain"), get(url)
 has_it, is_served = banned.has_installed("game-1", 40), plain.has_installed("game-1", 50)
 say(banned.log(), plain.log())
-verdict(has_it or not is_served, f"revoked player has the game: {has_it}; good player with no mirror is served: {is_served}")
+verdict(
+    has_it or not is_served, f"revoked player has the game: {has_it}; good player with no mirror is served: {is_served}"
+)

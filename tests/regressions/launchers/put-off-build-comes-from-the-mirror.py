@@ -32,4 +32,6 @@ player = platform.get(home, "live", "game", (fleet, "p"), options="--wait")
 has_it = player.has_installed("game-2", 25)
 time.sleep(1)
 print(player.log())
-verdict(has_it, f"the refused build {'came' if has_it else 'did not come'}; the mirror sent {platform.sent_to(200)} bytes")
+verdict(
+    has_it, f"the refused build {'came' if has_it else 'did not come'}; the mirror sent {platform.sent_to(200)} bytes"
+)
