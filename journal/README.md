@@ -98,6 +98,7 @@ it is. Commit 400fe04 is version 0.1.0. The carousel is whole for the last time 
 | [Dividing links](dividing-links.md), [Jammed links](jammed-links.md) | How is a link shared with no estimate of it, and what happens when it collapses? |
 | [Crowded links](crowded-links.md) | How do edges find what a link can carry now, and share that among titles? |
 | [Common loss](common-loss.md) | How do edges know whose congestion it is, with no votes or trials? |
+| [Dividing many links](dividing-many-links.md) | How does an edge divide its share of 100,000 links, and who comes before parts? |
 | [The slowest on a link](slowest-on-links.md) | Where do they lose their time? |
 | [Mending crowded links](mending-crowded-links.md) | Which mends shorten their tail? |
 | [Link allocation](link-allocation.md) | How is each link shared among titles and unicast? |

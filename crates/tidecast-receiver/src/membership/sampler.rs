@@ -181,3 +181,47 @@ impl Sampler {
         self.troubles.push_back(Trouble { sample, slots, lossy_slots, is_steady });
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use tidecast_wire::catalogue::{EPOCH_LENGTH, Plan};
+    use tidecast_wire::ids::ObjectId;
+    use tidecast_wire::layout::Layout;
+    use tidecast_wire::schedule::Schedule;
+    use tidecast_wire::time::Time;
+
+    use super::*;
+
+    /// The troubles of a witness whose link is calm for 20 s, and then for 60 s has a queue of 45 ms
+    /// and drops one packet in so many.
+    fn troubles(one_in: u64) -> Vec<Sample> {
+        let layout = Layout::new(ObjectId([0; 32]), 1 << 26, 14).unwrap();
+        let plan = Plan { layers: vec![3000], channels: vec![0..1; 1], ..Plan::default() };
+        let schedule = Schedule::new(&layout, &plan, 0, 0);
+        let (mut sampler, mut told) = (Sampler::new(0), Vec::<Sample>::new());
+        sampler.switch(true);
+        for number in (0..8 * 3000).filter(|it| *it < 2 * 3000 || it % one_in > 0) {
+            let due = EPOCH_LENGTH * schedule.sequence(number) as u32 + schedule.due(number);
+            let queue = Duration::from_millis(if number < 2 * 3000 { 0 } else { 45 });
+            let (arrived, interval, tag) = (Time(due + queue), 0, Default::default());
+            sampler.note(
+                &Packet { arrived, layer: 0, number, interval, due, tag },
+                Sampling::new(schedule),
+            );
+            let latest = sampler.troubles.back().map(|it| &it.sample);
+            told.extend(latest.filter(|it| Some(*it) != told.last()).cloned());
+        }
+        told
+    }
+
+    #[test]
+    fn a_witness_keeps_telling_of_a_link_that_is_a_little_over_full() {
+        for one_in in [33, 500] {
+            let told = troubles(one_in);
+            assert!(told.len() >= 299 && told[0].slot == 100, "{} slots", told.len());
+            assert!(told.iter().all(|it| (30..=45).contains(&it.queue_ms)));
+            let missed: u32 = told.iter().map(|it| it.missed[0].count_ones()).sum();
+            assert!(u64::from(missed).abs_diff(6 * 3000 / one_in) <= 2, "{missed} missed");
+        }
+    }
+}

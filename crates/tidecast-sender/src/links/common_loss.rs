@@ -215,6 +215,16 @@ mod tests {
     }
 
     #[test]
+    fn liars_that_claim_higher_layers_cannot_hide_it_either() {
+        for liars in [3, 4] {
+            let reading = reading(true, 0, &[(liars, (8, u64::MAX, 30)), (6, (4, QUARTER, 30))]);
+            // The layers that a sample names count as load.
+            let carried_bps = (1.0 - reading.unwrap().loss) * 255e6;
+            assert!(carried_bps > 0.999 * 0.75 * 15e6, "{carried_bps} with {liars} liars");
+        }
+    }
+
+    #[test]
     fn one_or_two_liars_that_claim_every_layer_do_not_move_the_loss() {
         for (liars, missed) in [(1, 0), (1, u64::MAX), (2, 0), (2, u64::MAX)] {
             let reading = reading(true, 0, &[(liars, (8, missed, 30)), (7, (4, QUARTER, 30))]);

@@ -169,6 +169,29 @@ fn half_of_every_links_homes_cut_nothing_whatever_they_say() {
 }
 
 #[test]
+fn it_takes_three_homes_to_cut_a_link_even_if_it_has_no_others() {
+    for (homes, expected) in [(2, &[][..]), (3, &["node-0"])] {
+        let mut fleet = fleet();
+        for _ in 0..15 {
+            for console in 0..HOMES {
+                let path = PathReport {
+                    held: open(&fleet, console),
+                    is_sampling: console < homes,
+                    ..Default::default()
+                };
+                let report =
+                    Measurements { missing_blocks: 1, layers: 3, path, ..Default::default() };
+                fleet.shards[console % 3].say(console, Request::Report(report));
+                let slot = slot_at(now(&fleet));
+                (0..50).for_each(|_| send_sample(&mut fleet, console, slot, HALF));
+            }
+            fleet.run(SLOT.as_millis() as u64);
+        }
+        assert_eq!(cut_links(&fleet), expected);
+    }
+}
+
+#[test]
 fn homes_that_all_lose_much_but_not_the_same_packets_cut_nothing() {
     let mut fleet = fleet();
     let own = |console| Trouble { first_bit: 6 * (console % HOMES) as u32, ..HALF };

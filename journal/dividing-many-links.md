@@ -1,0 +1,28 @@
+# Dividing 100,000 links
+
+## The problem
+
+Dividing links took 84% of the heartbeats' thread at 16,000 full links. An edge told every other of 5,000 links a second at most, and they forgot after 3.5 s, so at 30,000 links each saw two thirds of a link's crowd.
+
+## What was built
+
+- **A worker.** Reviews have a thread of their own. The heartbeats' thread only queues what it hears. The simulation runs the same worker in line.
+- **Only links in use.** A flag for each link says whether it has anything to review, so an edge passes over the fifteen sixteenths that are other edges'.
+- **Kept choices.** An edge reviews 8,000 busy links a second, and chooses afresh for 1,500. The rest keep their layers if those fit, and their room and titles are the same. With few links nothing is kept.
+- **Telling only those who need it.** An edge tells all the others when it first has consoles below a link. After that it tells those that have answered, and the link's first home. Each word says when the next is due, so none is forgotten early. No edge is sent over 500 items at once, as a connection's buffer of 64 kB drops its oldest datagrams, which may be heartbeats.
+- **Cheaper choices.** A set of layers that is worth no more than a cheaper one is dropped before the search, and a set's rate comes from two small tables.
+
+## Figures
+
+The example `link_scale` plays one edge of 16, with 100,000 links of 50 consoles and five titles. It has no QUIC, and the other edges echo what it says, so it leaves out their words on links that it does not share.
+
+FIGURES
+
+## Homes without multicast, and parts
+
+A part that had members never gave way, so parts kept 812 Mbit/s of an uplink of 850. Homes on unicast, relays and named repeaters now come before every sweep and part.
+
+I first gave them 60% of what they asked, since a console asks for twice its rate. That left four homes on 96 of their 160 Mbit/s, because no console asks for more than the fastest line. They now get what they ask, up to half as much again as they are being sent.
+A new part needs room for a fifth more than they ask, so no timer is needed to keep one from opening and closing by turns.
+
+PARTS
