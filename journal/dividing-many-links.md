@@ -16,7 +16,12 @@ Dividing links took 84% of the heartbeats' thread at 16,000 full links. An edge 
 
 The example `link_scale` plays one edge of 16, with 100,000 links of 50 consoles and five titles. It has no QUIC, and the other edges echo what it says, so it leaves out their words on links that it does not share.
 
-FIGURES
+These are single runs of a debug build on a busy machine, from before the cheaper choices.
+
+| Consoles | The worker | The heartbeats' thread, and its longest run | Sessions | To each other edge |
+|---|---|---|---|---|
+| At their home edges | 0.69 cores | 0.09, 23 ms | 1.06 | 392 kB/s |
+| On three edges each | 1.10 | 0.02, 7 ms | 1.17 | 91 kB/s |
 
 ## Homes without multicast, and parts
 
@@ -25,4 +30,4 @@ A part that had members never gave way, so parts kept 812 Mbit/s of an uplink of
 I first gave them 60% of what they asked, since a console asks for twice its rate. That left four homes on 96 of their 160 Mbit/s, because no console asks for more than the fastest line. They now get what they ask, up to half as much again as they are being sent.
 A new part needs room for a fifth more than they ask, so no timer is needed to keep one from opening and closing by turns.
 
-PARTS
+In the lab that took the p99 of homes without multicast only from 1.91 to 1.64, and raised that of the rest from 1.28 to 1.38. Their many joins and leaves suggest that parts opened again whenever those homes tried their channels, and so seemed to ask for nothing.
