@@ -17,6 +17,7 @@ After that run, [the lab](lab-for-five-million.md), [admission](spare-time.md) a
 6. **Does an eighth of the new scenario keep every promise through the lost site, in a valid run?** Only hosts of eight cores show what the whole will meet.
 7. **Do 250,000 whole consoles keep every promise?** One machine holds a seventh of them, and [the last such run](scale.md) was void.
 8. The first run for question 6 was void, as relays' homes cost the edges far more than members. **Does it hold now that they report less, on twice as many hosts of crowds?** We leave out the sender's death, which in an eighth takes a third of the fleet where the whole loses a 24th.
+9. Those edges were full at about 100,000 connections too. **Does everything else hold if edges are not short of CPU?** The same crowd has nine edges, and the sender's death again.
 
 [The answers](#the-steps-after-the-rebuilding) are at the end.
 
