@@ -169,3 +169,14 @@ The [true morning](true-morning.md) had only 20 consoles that open every packet.
 | No key at a switch | **4,012** | 0 |
 
 No byte was wrong and no nonce reused. A channel's longest gap was 4.4 s, where 1 is allowed, and that was not traced. Consoles sent 0.23 packets a second, and 0.8% lost their channel. No edge took over half a core.
+
+## What stand-ins cost an edge
+
+These runs of `edge_load members` had `--unicast 0.0002 --early-reports 0`, on a quiet AMD EPYC virtual machine of 32 cores.
+
+| | 100,000 that arrive at once, on three cores | 500,000 for ten minutes, on six cores |
+|---|---|---|
+| Runs | 3 | 1 |
+| A member's CPU | 6.0 to 6.8 µs a second | 5.6 µs, or 2.8 cores in all |
+| The busiest second, over the mean | 1.29 to 1.34 | 1.42 |
+| Memory | 2.0 to 2.1 GB | 10.1 GB |

@@ -110,11 +110,11 @@ Each was run once, in a release build without link-time optimisation. Question 4
 
 A second run, in which the 208,000 arrived over 45 s, fell into the same state before the 104,000 came. The edge was then offered 430,000 packets a second.
 
-Which of the two fell behind first is not known. An edge with no members [takes 104,000 in 13 s](spare-time.md), and the lab has a loop of its own: a light console in trouble costs it three to four times as much as a calm one, and a late console looks deaf to its edge. But whole consoles waited too, with their keys in hand. We suspect that their links were taken for jammed, and closed. The next run should have the crowd on other hosts, and read the links' status.
+Which of the two fell behind first is not known. An edge with no members [takes 104,000 in 13 s](cost-of-an-arrival.md), and the lab has a loop of its own: a light console in trouble costs it three to four times as much as a calm one, and a late console looks deaf to its edge. But whole consoles waited too, with their keys in hand. We suspect that their links were taken for jammed, as one is once a third of its consoles are deaf. The next run should have the crowd on other hosts, and read the links' status.
 
 ### The first eighth (question 6)
 
-It had three hosts of edges, two of whole consoles and five of crowds, and cost 15 core-hours. **It was void, and we stopped it at 484 s.** Edges' hosts lost 8% of their time, and crowds' hosts 18%.
+It had three hosts of edges, two of whole consoles and five of crowds, and cost about 15 core-hours. **It was void, and we stopped it at 484 s.** Edges' hosts lost 8% of their time, and crowds' hosts 18%.
 
 Admission no longer collapsed on idle cores: half of those admitted had data in 0.3 s, and 90% in 3.5 s. But edges were really full at 110,000 to 130,000 connections, where each cost a shard 22 to 30 µs a second. From the sender's death at 290 s almost no newcomer got in, and a third of the crowd never had data. The longest gap in a channel was 2.0 s.
 
@@ -124,6 +124,22 @@ Admission no longer collapsed on idle cores: half of those admitted had data in 
 | A late switch dated datagrams back, so that an edge thought itself swamped | By 10 ms at most |
 | Relays' lines took the places of whole consoles, and one of their hosts was idle | They are dealt apart |
 | Crowds' hosts had no CPU to spare | `lab_kit.py` gives twice as many |
+
+### The second eighth (question 8)
+
+It had ten hosts of crowds and no sender's death, and cost about 17 core-hours. **The lab was sound, and the fleet collapsed at 283 s.** We stopped it at 340 s, which made it void.
+
+The fabric was at most 0.42 s behind, no whole console lost a packet to it, and the longest gap in a channel was 0.16 s. Of the light consoles that got in, 99% had data within 2.1 to 3.3 s. A console now sent 0.14 reports a second, but still cost a shard 22 to 29 µs. The profile is flat: QUIC has 18%, the kernel 16%, links 13% and sessions 10%.
+
+| At, s | The edge of 145,000: its shards ran | They waited for a core | Its transmitters |
+|---|---|---|---|
+| 275 | 2.9 cores | 0.7 | 0.0 |
+| 296 | 2.1 | 4.5 | 1.2 |
+| 307 | 1.4 | 4.6 | 1.5 |
+
+A hypervisor took a fifth of another edge's host, and the fullest edge was given channels. Its shards give way to the transmitters, and to the lab's switch and checker, which take 1.7 cores of a sender's host. At 330 s all three edges dropped 66,000 to 91,000 datagrams a second, each had about 65,000 holders of passes, and no newcomer had got in since 300 s. Yet each host was a fifth idle, which we can't explain.
+
+So **24 hosts of eight cores will not carry five million.** Three things would help, and none was tried: dealing titles by the CPU that an edge has to spare, checking only a sample of a large run's packets, and a cheaper member.
 
 ### Whole consoles by the thousand (question 7)
 
