@@ -178,10 +178,10 @@ fn a_gateway_of_four_groups_drops_no_joins_at_a_change_of_part() {
 #[test]
 fn a_download_that_starts_later_behind_a_policer_gets_its_share() {
     let case = "policed+cubic+line=100-300+gb=3+scale=20".parse().unwrap();
-    for seed in 0..4 {
-        let percent = play(&case, Size::USUAL, seed, false).downloads[0].rival_percent;
-        assert!(percent.is_none_or(|it| it > 30.0), "it kept {percent:?}, in seed {seed}");
-    }
+    let kept =
+        (0..8).filter_map(|seed| play(&case, Size::USUAL, seed, false).downloads[0].rival_percent);
+    let kept = Vec::from_iter(kept);
+    assert!(kept.len() >= 4 && kept.iter().all(|it| *it > 30.0), "it kept {kept:?}");
 }
 
 #[test]

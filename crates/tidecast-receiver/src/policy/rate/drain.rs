@@ -231,8 +231,10 @@ impl RateController {
             Some(Outcome::Cured) => self.cured(drain, view, gateway),
             Some(Outcome::Delay(_)) => self.accept_loss(0.0, drain),
             // Only the loss at half of the line can show whether another download causes it.
-            Some(Outcome::Loss(loss)) if view.is_policed() && loss < HEAVY_LOSS / 2.0 => {
-                self.share()
+            Some(Outcome::Loss(loss))
+                if view.is_policed() && drain.cause == Cause::Other && loss < HEAVY_LOSS / 2.0 =>
+            {
+                self.share_policer(view.rate_bps() * (1.0 - loss))
             }
             Some(Outcome::Loss(loss)) => self.accept_loss(loss, drain),
             // The layers that it left may still be on the line.

@@ -25,6 +25,8 @@ pub(super) struct Beliefs {
     pub limit: Limit,
     /// Whether `line_bps` is an earlier download's, which this one has yet to put to the test.
     pub is_recalled: bool,
+    /// What the last rise found, if that was less.
+    short_bps: f64,
     /// What the line now carries with no other download on it, or 0.
     pub alone_bps: f64,
     /// Whether that is only what a search won from the other download, for want of trains.
@@ -269,6 +271,11 @@ impl Estimator {
     pub fn met_limit(&mut self, now: Time, is_crowded: bool) {
         let has_gained = self.available_bps > (1.0 + PROBE_STEP.0) * self.line_bps;
         let is_refuted = self.is_recalled && self.has_slowed();
+        // One rise may have met a video's segment, so it takes two that agree to refute a memory.
+        let last_bps = std::mem::replace(&mut self.beliefs.short_bps, self.beliefs.available_bps);
+        if is_refuted && (last_bps / self.available_bps - 1.0).abs() > DRAIN_SHARE.0 {
+            return;
+        }
         let is_news = self.limit == Limit::Unmet || has_gained || is_refuted;
         if is_crowded && is_news && (has_gained || self.limit != Limit::Met) {
             return self.beliefs.limit = Limit::Met;

@@ -43,6 +43,14 @@ impl RateController {
         );
     }
 
+    /// Shares a policed line that has just carried this much. If the loss was the console's own doing,
+    /// the first try of the whole line has none.
+    pub(super) fn share_policer(&mut self, carried_bps: f64) {
+        let whole_bps = (1.0 - DRAIN_SHARE.0) * carried_bps;
+        self.beliefs.found_whole_line(whole_bps, self.beliefs.is_alone_rough);
+        self.share();
+    }
+
     fn keep_half(&mut self) {
         self.enter(State::Share(Share::Half), self.share_layers(Share::Half));
     }

@@ -36,10 +36,7 @@ impl RateController {
         let reading =
             lossy.filter(|_| view.is_policed() && view.age > ROUND).map(|it| gauge.read(&it));
         if let Some(reading) = reading.filter(|it| it.loss < LOSS) {
-            // If the loss is the console's own doing, this much has none.
-            let whole_bps = (1.0 - reading.loss - MARGIN) * self.beliefs.available_bps;
-            self.beliefs.found_whole_line(whole_bps, self.beliefs.is_alone_rough);
-            return self.share();
+            return self.share_policer(reading.carried_bps);
         }
         if !is_calm {
             return congestion.into_iter().for_each(|it| self.congested(it, view));
@@ -118,6 +115,7 @@ impl RateController {
             && !is_sudden
             && (is_losing || is_held_back || is_back)
         {
+            true if congestion.queue == 0.0 => self.share_policer(congestion.carried_bps),
             true => self.share(),
             false => self.cut(congestion, Cause::Other, self.layers),
         }
