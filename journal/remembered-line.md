@@ -19,7 +19,41 @@ So the mechanisms that the tests of homes depend on were kept, with their number
 
 A download that fills the line can't hide from that first part, which is why the start does not take the whole. A download of under 2 s skips it. The memory is one small file for each interface, router and address family.
 
-@@FIGURES@@
+## On the seeds for reporting
+
+These are simulated, with `table --report`. "Before" is b9b47a34, which also has the old links, so the crowded rows show both changes. `--with remembers` gives each console what it found in an earlier download of 12 s, alone on an idle line.
+The random rows have 8 seeds, and were played before the last changes to the links and the last three fixes here. A pair is the median and the p99.
+
+| Figure | Before | First download | Later download | Target |
+|---|---|---|---|---|
+| Crowded links: tail | 1.22 | **1.26** | 1.04 | 1.10 |
+| Their p99 | 3.12 | 3.12 | 2.45 | |
+| Dropped there | 4.0% | 2.7% | 2.2% | 2% |
+| A home's TCP there, in the worst tenth | 23% | 28% | 30% | 40% |
+| Several titles: tail | 1.61 | 1.51 | 1.28 | 1.15 |
+| A calm line, median | 1.087 | 1.084 | 1.085 | 1.08 |
+| A changing line, median | 1.13 | 1.10 | 1.10 | 1.12 |
+| Wi-Fi that converts, median | 1.18 | 1.16 | 1.16 | 1.15 |
+| 100 MB at 1 Gbit/s, median | 2.00 | 2.00 | 1.46 | 1.4 |
+| Beside BBR | 2.14, 2.65 | 2.15, **2.82** | 2.09, 2.19 | |
+| Wi-Fi that batches | 1.17, 1.27 | **1.23, 1.32** | 1.17, 1.25 | |
+| Two consoles in a home | 1.36, 1.82 | **1.47, 2.11** | 1.16, **2.12** | |
+| A policer that steps, on 18 other seeds | 1.13, 1.28 | 1.13, 1.28 | 1.11, 1.26 | |
+| Beside a video, on 18 other seeds | 1.45, 1.72 | 1.46, **2.08** | 1.45, **1.90** | |
+
+**Nearly all of the gain on crowded links is the memory's.** The tail of 1.04 also owes something to what is still taken from homes' TCP.
+
+The bold figures are worse than before. Housemates have probably lost the ceiling, which brought two consoles to the same layers. Beside a video, the video's quality rose from 96 to 98%. None of the four was traced.
+
+The seeds for reporting showed two faults that tuning had not, so those rows were played again on others. A stepping policer had a p99 of 1.64, as the console took its own slight overload for another download and then failed each try of the whole line. And one video's segment refuted a true memory, for a stretch of 2.5. The whole line is now what was just carried, and a memory falls only to two rises that agree.
+
+On 100 seeds of `recovery`, one console was slow to regain its line, and its cause was mended. The old controller had 5 of 300, so the rates can't be told apart, and the [ceilings](lucky-seeds.md) stay.
+
+### The limits
+
+- **A calm line.** On tuning seeds headers take 0.058, rows past the fewest 0.011 and the last decode 0.010. That is 1.079 with a perfect controller.
+- **100 MB at 1 Gbit/s.** The controller now leaves 0.07 of the line unjoined, where it left 0.64. Packets that the console had no use for take 0.20, and the rest is headers, the handshake and the decode. A perfect controller would have 1.34 to 1.39.
+- **Several titles.** Of the slowest twentieth's stretch with a memory, 0.05 is the controller's. Other titles take 0.66, and layers that edges keep closed 0.27.
 
 ## What each rule gained by itself
 
@@ -32,7 +66,8 @@ These are from tuning seeds, and each compares two builds that were made one aft
 | With slow leaves, small layers are left before a larger one is joined | A game's late seconds, with a memory | 12.2% | 6.7% |
 | Evidence of a queue outlasts the opening and closing of layers, and no lull begins under a link's part | A home's TCP in the worst tenth, with a memory, on 3 crowded seeds | 15 to 27% | 37% |
 | Lasting loss behind a policer is tested at half of the line | Cubic that came first: seeds of 12 under 30%, with a memory | 6 | 1 |
-| Loss on a line that was lately lossless is not the line's own | Cubic that comes later, in the 5 seeds that have it | 13 to 45% | 19 to 46%, and 4 over 30% |
+| Loss on a line that was lately lossless is not the line's own | Cubic that comes later, in the 5 seeds that have it | 13 to 45% | 19 to 46% |
+| The whole of a policed line is what it has just carried | The same | 19 to 46% | 32 to 47% |
 | A remembered policer is not tested for a cap, and is probed by 5% at once | Dropped in the first 20 s | 1.1 to 1.3% | 0.2 to 0.7% |
 
 The rule for crowded links has a price. Homes with another download are the slowest there, so the tail rose from 1.20 to 1.30 on those seeds as their TCP got its share.
