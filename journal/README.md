@@ -72,6 +72,7 @@ it is. Commit 400fe04 is version 0.1.0. The carousel is whole for the last time 
 | [Slow disks with long runs](slow-disks-with-long-runs.md) | Which paces suit a disk that no longer seeks, and what does it get on channel 0 alone? |
 | [Boarding the right sweep](boarding-the-right-sweep.md) | Why did a real hard disk take far longer than a simulated one? |
 | [The roofline of a console's CPU](cpu-roofline.md) | How little CPU time could a download take, and what was worth changing? |
+| [Disks, libraries and the gateway, timed](timing-the-disks.md) | Which of the console's targets hold, and what limits the rest? |
 | [Copying ahead](copying-ahead.md) | Why did an update leave its core idle for half of the time? |
 | [Shared memory](shared-memory.md) | Where do a download's memory and CPU time go? |
 | [Decode speed](decode-speed.md) | How short can the wait after the last packet be, and is the file read back? |

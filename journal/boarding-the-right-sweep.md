@@ -29,7 +29,7 @@ These are the median and worst of six simulated drives, with 1.2 GB. The columns
 | Hard disk, 200 | 1.47, 1.55 | 1.46, 1.53 | 1.45, 1.53 | 1.41, 1.53 |
 | eMMC, 300 | 1.93, 2.13 | 1.80, 2.13 | 1.74, 2.13 | 1.74, 2.13 |
 
-The planner alone made one row worse, since it prepares more, and prepared rows set off the fourth cause. The slowest drive at 400 now takes the fast pace, and falls behind it.
+The planner alone made one row worse, since it prepares more, and prepared rows set off the fourth cause. The slowest drive at 400 now takes the fast pace, and falls behind it. Allowing a decode 20% more than its estimate, and not 15%, gave that row 2.25 again. But eMMC's worst was then 2.33, with other changes too, so I left it.
 
 The last remedy was seen only with real programs. The case of 1,100 MiB at 400 Mbit/s took 1.87 and 1.91 without it, and 1.57 with it, on a busy machine. It must take under 1.85.
 
@@ -46,3 +46,10 @@ These are rows of the table, with 48 GB, on the seeds for tuning. Calm lines did
 | The same with a relay | 1.79, 5.52 | 1.67, **6.23** | 1.94, 4.32 | 1.61, **4.94** |
 
 SATA's median in the first of those crowds rose from 1.18 to 1.26. I did not trace the worse cells.
+
+## The short dwell, with real programs
+
+A hard disk on 300 Mbit/s took 8 GB over a link of 400, which left it channel 0 for over nine tenths of the title. Its copy was right. That one run, of a development build on a busy machine, took **2.71** and 128 MiB, against a target of 2.6. Two writes and two reads allow 2.2.
+The drive was busy for 79% of it, and the download often paused for a sync. A dwell's writes have 740 kB there, which is just too little to go to the disk at once. To lower that bound is the next thing to try.
+
+The audit now knows the dwell, by the manual's formula. Only two vectors test that, since no audited title is long enough.

@@ -21,6 +21,13 @@
 
 Pieces take their room earlier, beside the rows. The rows are no longer than the pieces that have literals, so the whole is no more than before.
 
+## What it gained
+
+**No gain was shown.** In [the benchmark](timing-the-disks.md) the update took 11.4, 11.6 and 12.3 s before, and 12.1, 11.4 and 11.0 after. Its CPU time rose from 2.6 to 2.8 s/GB, to 2.8 to 3.1. I had expected 3 s from the profile above, which was of a busy Xeon whose modelled drive was slow to answer.
+The benchmark's core was busy for about half of the time with both. I have no profile from after the change, so I don't know how much of this game is copied ahead. A test shows it only for one shifted pack. If a profile finds little, this should go again.
+
+The patch takes its line 3.6 s and the core about 6.3, so 10 s need the two to overlap, or no wait for the disk at all.
+
 ## Not built
 
 | Design | Why not |

@@ -42,6 +42,8 @@ The first rows are from a loop that decrypts, queues, checks and copies packets 
 
 In the real profile, the queue fell from 0.77 of BLAKE3's time to 0.30, which is 0.09 s/GB. I had expected the solver to wait for memory and for branches. Counting its terms showed that it waits for the cache's bandwidth, so only a code with fewer terms would help.
 
+**[The benchmark](timing-the-disks.md) found no gain.** It ran on an EPYC, where a file took 3.1 to 3.6 s/GB after these changes and 3.2 to 3.4 before. The floors here say little of that machine, and I have no profile of it. It also ran several homes at once, with their modelled drives, which share its caches and memory.
+
 ## Sampled tags were not built
 
 They would spare the queue and the tags, which now cost about 0.13 in all. For that, every row would be stored with its tags and keys, by the library, the C receiver and the simulation, and a forger could force a second decode.
