@@ -227,6 +227,7 @@ it is. Commit 400fe04 is version 0.1.0. The carousel is whole for the last time 
 | [Lucky seeds](lucky-seeds.md) | What is done with a test that passed by the luck of its seed? |
 | [Timing the installs](timing-the-installs.md) | What did the new install path gain, on a quiet machine? |
 | [Checking the redesigns' tests](checking-the-redesigns-tests.md) | Did any replaced test get looser? |
+| [A check of the tests of links, admission and mirrors](checking-the-new-links-tests.md) | Are the tests that changed with them as strict? |
 | [Audit](audit.md) | What did an independent checker find? |
 | [Checks side by side](checks-side-by-side.md) | Where did the time of CI go, and what did running its steps at once break? |
 | [The checks as a graph](checks-as-a-graph.md) | What does each check cost, and how do they share the cores without upsetting timed tests? |

@@ -15,8 +15,6 @@ use tidecast_wire::pacer::{Pacer, time_to_send};
 use tidecast_wire::reception::Obstacle;
 use tidecast_wire::time::Time;
 
-use self::telling::Telling;
-pub(super) use self::telling::Word;
 use super::branch::{Branch, Branches};
 use super::claims::{Claims, Member};
 use super::congestion::Congestion;
@@ -34,6 +32,7 @@ use super::status::LinkStatus;
 use super::title_cost::{CostKey, Demand, TitleCost};
 use super::usage::{LinkUsage, TitleUsage};
 use super::witnesses::Samples;
+use super::word::Telling;
 use crate::base::tuning::{BURST, EVEN_SHARE, HOLD, IDLE_REVIEW, MINORITY_SHARE};
 use crate::census::Crowd;
 

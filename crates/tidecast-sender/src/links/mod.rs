@@ -40,6 +40,7 @@ mod table;
 mod title_cost;
 mod usage;
 mod witnesses;
+mod word;
 
 pub(crate) use attachment::{Attachment, Needs, Reception, Relayed};
 pub(crate) use branch::Branch;

@@ -15,11 +15,12 @@ use tidecast_wire::time::Time;
 use super::branch::Branch;
 use super::feedback::{Pace, Workload};
 use super::item::LinkItem;
-use super::link_state::{LinkState, Reviewed, Word};
+use super::link_state::{LinkState, Reviewed};
 use super::post::{Audience, BUSY_TELLINGS, Letters, Post};
 use super::table::{ADDED_IPV6, LinkTable};
 use super::title_cost::TitleCost;
 use super::witnesses::Testimony;
+use super::word::Word;
 use crate::base::moment::Moment;
 use crate::base::tuning::IDLE_REVIEW;
 

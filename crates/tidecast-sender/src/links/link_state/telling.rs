@@ -6,39 +6,7 @@ use tidecast_wire::ids::EdgeId;
 use tidecast_wire::time::Time;
 
 use super::LinkState;
-use crate::links::claims::Claims;
-use crate::links::room::Estimate;
-use crate::links::usage::{LinkUsage, TitleUsage};
-use crate::links::witnesses::Testimony;
-
-/// What an edge tells the others of a link.
-pub(crate) struct Word {
-    pub usage: LinkUsage,
-    /// The estimate that it goes by, with its age.
-    pub room: Option<(Estimate, Duration)>,
-    /// Each title's consoles, by its number.
-    pub titles: Vec<(u32, (TitleUsage, Claims))>,
-    pub samples: Vec<Testimony>,
-}
-
-#[derive(Default)]
-pub(super) struct Telling {
-    told: Time,
-    /// Whether the link has been divided since, and whether the next word should not wait.
-    is_owed: bool,
-    is_urgent: bool,
-}
-
-impl Telling {
-    pub fn note_review(&mut self, is_urgent: bool) {
-        (self.is_owed, self.is_urgent) = (true, self.is_urgent || is_urgent);
-    }
-
-    /// An edge has spoken of the link that may know nothing of this one's consoles.
-    pub fn note_stranger(&mut self) {
-        self.is_urgent = true;
-    }
-}
+use crate::links::word::{Telling, Word};
 
 impl LinkState {
     pub fn owes_word(&self) -> bool {
