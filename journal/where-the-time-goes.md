@@ -141,6 +141,37 @@ A hypervisor took a fifth of another edge's host, and the fullest edge was given
 
 So **24 hosts of eight cores will not carry five million.** Three things would help, and none was tried: dealing titles by the CPU that an edge has to spare, checking only a sample of a large run's packets, and a cheaper member.
 
+### The eighth on nine edges (question 9)
+
+It had 625,012 consoles, four titles of up to 7 GB, five shards an edge and all the failures, and cost 50 core-hours on 20 hosts. It was made before `lossy-ps4` and the bounds on twins and on whole consoles' waits were put back.
+
+**Every console that was not revoked completed, and the fleet rode out the lost site. But the run is void:** four members had no key at a switch, and every host of consoles had time stolen, 9% on average.
+
+| Measure | Result | Goal |
+|---|---|---|
+| Wrong bytes, reused nonces, packets opened after a lockout | 0 | 0 |
+| Longest silence, and lockout | 8.1 s, 19.7 s | 10, 30 |
+| No key at a switch | **4**, not traced | 0 |
+| Lost their channel | 0.024% | 0.1% |
+| Longest gap in a channel | 0.48 s | 1 s |
+| Twins' worst crowd, of 13 pairs in all | 0.026, with the summaries the faster | 0.03 |
+| Whole consoles' drops, and the fabric's worst lag | 0, 1.4 s | |
+| p99 over the fluid bound: wired, and on relays | 1.12 to 1.147, and 1.07 | 1.15 |
+| The same on Wi-Fi | **1.25 to 1.28** | 1.15 |
+| The worst whole console over its bound: SATA, NVMe, NVMe on Wi-Fi | 1.13, **1.17, 1.33** | 1.15 |
+| Longest wait of a light console whose edge was killed: p99, worst | 1.0 to 1.1 s, **14 s** | 3 s |
+| The same for summary consoles | **7 to 12 s, 31 s** | 3 s |
+| From arrival to first data: median, p99, worst | 0.3, **8 and 41 s** | 3 s |
+
+The slowest 1% left 0.35 of their lines unused, and had 0.085 of duplicates.
+
+Light consoles rode out their edge's death and summary consoles did not, though both have passes. That was not traced. Just after the loss, two senders said that they were short of CPU, and one had no consoles left.
+Whole consoles on slow disks waited up to 38 s for a block, which may be their read-back, so the scenario's bound on that needs a second look.
+
+The thread that reviews links took 0.3 to 0.8 cores of each edge for 12,500 links. **The whole has eight times as many,** and no run has had them.
+
+**What the whole needs.** At this density it is 72 hosts of edges and 84 others, or about 400 core-hours, and stolen time would probably void it at the first missed promise. Before that, make a console cheaper and trace the four keys, the summaries' waits and the links' thread.
+
 ### Whole consoles by the thousand (question 7)
 
 We ran only one host's share of `fleet-250k.toml`, on 32 cores. Its 9,261 consoles took 0.82 ms a second each, and with the fabric 8 to 9 cores. So the 27 hosts of eight cores that it had before can't give a valid run. It needs about 54, or 80 core-hours, and **was not run**.
