@@ -143,7 +143,7 @@ So **24 hosts of eight cores will not carry five million.** Three things would h
 
 ### The eighth on nine edges (question 9)
 
-It had 625,012 consoles, four titles of up to 7 GB, five shards an edge and all the failures, and cost 50 core-hours on 20 hosts. It was made before `lossy-ps4` and the bounds on twins and on whole consoles' waits were put back.
+It had 625,012 consoles, four titles of up to 7 GB, five shards an edge and all the failures, and cost 50 core-hours on 20 hosts. It was made before `lossy-ps4` and the bounds on twins and on whole consoles' waits were put back, and before rate control stopped taking random loss for a rival behind a policer.
 
 **Every console that was not revoked completed, and the fleet rode out the lost site. But the run is void:** four members had no key at a switch, and every host of consoles had time stolen, 9% on average.
 
