@@ -43,4 +43,24 @@ These are the scenarios `scenarios/extra/recovery-*.toml` on real processes, wit
 | Every edge is dead for 20 s | 6.6, 10.5, 12.9 | A p99 of 10, **missed** |
 | No edge has a majority for 35 s | 2.5, 8.0, 16.0 | A p99 of 10, which held |
 
-We have not learned whether the busy cores caused the misses.
+The busy cores were not the cause. The old rate control held only the lowest layer of a silent channel, and took 2 s to notice its return. It then climbed while a relay's blocks still filled the line, and halved its rate. With [the new one](remembered-line.md), the pause gave a p99 of 4.5 s, and the restart 8.3.
+
+## At the table's loads
+
+These are `recovery-*-at-load.toml` and the scenarios of relays and repeaters, at 79bff693, in a development build. Each ran once on a seed that was not used before, on six cores of a quiet machine, or four for the last two. Three edges shared one core, so 36,000 consoles stand for 12,000 on a third of one.
+Most are light consoles, which have no rate, so these times are those of 200 summary and whole ones. No promise broke.
+
+| Fault | Wired homes: median, p99, last | Homes on a relay or repeater | Target for the last |
+|---|---|---|---|
+| A third of the edges die under 36,000. Seconds lost | 0.4, 0.5, 0.5 | 0, 0, 0 | 3, held |
+| All pause for 4 s under 36,000. Seconds until back | 1.0, 1.2, 1.4 | 0.2, 5.3, 6.1 | 5, **missed** |
+| All are dead for 20 s under 18,000 | 4.6, 7.8, 8.1 | 5.1, 10.1, 12.0 | 10, **missed** |
+| No majority for 35 s under 36,000 | 2.2, 7.5, 9.1 | 6.0, 9.1, 9.6 | 10, held |
+| A relay pauses for 2 s under 60. Seconds lost | | 1.9, 2.5, 2.7 | 3, held |
+| A repeater dies, and another freezes | | 1.3, 1.7, 1.8 | 3, held |
+
+The two misses were not traced. Nor was this: in the run of the pause, 6,780 consoles waited over 5 s for a block at some time, and one for 17 s. For 4,069 of them it was the wait for their first.
+
+Cores that others shared gave worse runs. There the relay's pause cost at most 2.7 and 3.1 s, and lost repeaters 3.0, 3.2 and 10.3. Lost relays cost 1.3 and 1.8 s, and were run only there. The small run with no majority had a p99 of 11 s, and 4.3 on quiet cores. Runs at load were mostly void there, as the edges never got their core.
+
+On quiet cores `outage-recovery` had a p99 stretch of 1.34 and `choked-edges` 1.17, and both met every bound. With summary consoles on shared cores, one of two runs of the first left two members without a key at a switch, while the fabric was up to 2.9 s behind. That was not traced.

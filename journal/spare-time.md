@@ -59,6 +59,10 @@ Edges that no longer shut early were then really full sooner than planned. A hom
 Such a home now sends one report with each request for tickets. 2,500 light consoles on a relay sent 0.97 packets a second each over a download of a minute, with their handshakes, and now send 0.62. A first try sent the report along only if it was nearly due, and gave 0.74, as the two timers took most of a minute to meet.
 The price is that its links learn of its rate every 5 s. It still acknowledges each answer in a packet of its own, and the sweep never passes over its session.
 
+## What is left
+
+An eighth of the five million on three edges of eight virtual cores still collapsed, and differently. The edges had admitted until they were really full. One then took over another's channels, its shards fell from 3.2 cores to 1.4, and all three stayed swamped. A reserve of 15% does not cover that, and an edge has no way to shed members. Sending some of them off to live by their passes is the next thing to try. On nine edges the same crowd completed.
+
 ## Options
 
 | Signal | Why not |
