@@ -37,8 +37,6 @@ pub struct Supply {
     pub is_access: bool,
     /// Whether titles are to keep the layers that they have, if those fit. That saves choosing afresh.
     pub keeps_layers: bool,
-    /// The most that homes without multicast have lately asked. They ask nothing while they try their channels again.
-    pub lately_relying_bps: u64,
 }
 
 /// How a link is divided.
@@ -67,7 +65,7 @@ pub fn divide(supply: Supply, usage: &LinkUsage, titles: &[Demand]) -> Division 
     let (rate, consoles) = (supply.rate_bps as f64, f64::from(usage.consoles.max(1)));
     let control = (consoles * CONTROL_BPS).min(rate / 2.0);
     let relying = f64::from(usage.relying);
-    let relying_demand = usage.relying_bps() as f64;
+    let relying_demand = usage.demand_bps as f64 * relying / f64::from(usage.fetching.max(1));
     let kept = relying_demand.min(rate * (relying / consoles).min(MINORITY_SHARE));
 
     let mut openings = vec![Opening::default(); titles.len()];
@@ -82,7 +80,6 @@ pub fn divide(supply: Supply, usage: &LinkUsage, titles: &[Demand]) -> Division 
                 (open.height(), LayerSet::first(open.height()).without(open));
         }
         if !is_short {
-            let relying_demand = relying_demand.max(supply.lately_relying_bps as f64);
             let sent_bps = usage.unicast_bps as f64 + usage.relay_bps as f64;
             let needed_bps = (relying_demand.min(GROWING * sent_bps) - kept).max(0.0);
             let unmet_bps = AMPLE * relying_demand - kept - needed_bps;

@@ -38,8 +38,6 @@ use crate::census::Crowd;
 
 /// What an edge sends for a handshake, its test of the packet size, an offer and the first keys.
 const HANDSHAKE_BITS: u64 = 8 * 4000;
-/// What homes without multicast have asked is kept from sweeps and parts for this long.
-const LATELY: Duration = Duration::from_secs(10);
 /// The consoles of an edge that has died stay on their layers, and find another edge within this time.
 const ORPHANED: Duration = Duration::from_secs(9);
 
@@ -65,8 +63,6 @@ pub(super) struct LinkState {
     /// When it last told all the edges of its consoles here.
     pub introduced: Option<Time>,
     choice: Choice,
-    /// When [`Supply::lately_relying_bps`] was last asked.
-    relied: Time,
     handshakes: Pacer,
     pub jam: Jam,
     room: Room,
@@ -384,10 +380,6 @@ impl LinkState {
             .for_each(|(it, all)| it.note_held(now, &all.claims.held));
         let rate_bps = self.room.bps(now);
         self.room_bps = self.room.is_cut(now).then_some(rate_bps);
-        if self.total.relying_bps() >= self.supply.lately_relying_bps || now - self.relied > LATELY
-        {
-            (self.supply.lately_relying_bps, self.relied) = (self.total.relying_bps(), now);
-        }
         let Choice { made, rate_bps: chosen_for, titles: count } = self.choice;
         let keeps_layers =
             now - made < self.pace.keep && (chosen_for, count) == (rate_bps, titles.len());

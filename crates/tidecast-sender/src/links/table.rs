@@ -90,7 +90,7 @@ impl LinkTable {
                 rate_bps: map.link(index).rate_bps,
                 has_multicast: map.gets_channels(index),
                 is_access: !parents.contains(&index),
-                ..Supply::default()
+                keeps_layers: false,
             };
             Mutex::new(LinkState::new(
                 supply,

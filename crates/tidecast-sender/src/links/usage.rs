@@ -76,11 +76,6 @@ pub struct TitleUsage {
 }
 
 impl LinkUsage {
-    /// The part of its demand that is of consoles which get nothing from channels.
-    pub(super) fn relying_bps(&self) -> u64 {
-        (self.demand_bps as f64 * f64::from(self.relying) / f64::from(self.fetching.max(1))) as u64
-    }
-
     pub(super) fn add(&mut self, other: &Self) {
         self.combine(other, u32::saturating_add, u64::saturating_add);
     }
