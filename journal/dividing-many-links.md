@@ -32,4 +32,4 @@ A new part needs room for a fifth more than they ask, so no timer is needed to k
 
 In the lab that took the p99 of homes without multicast only from 1.91 to 1.64, and raised that of the rest from 1.28 to 1.38. Their many joins and leaves suggest that parts opened again whenever those homes tried their channels, and so seemed to ask for nothing.
 
-Commit b09cf131 kept their demand from parts for 10 s after they last made it. One run of the case then had a p99 of 1.31, where its limit is 1.4. But on one seed of `links/lower-effort` the neighbours kept 85%, where a test asks for 95, so it was taken out again. Whether that was chance was not traced.
+Commit b09cf131 kept their demand from parts for 10 s after they last made it. One run of the case then had a p99 of 1.31, where its limit is 1.4. But on one seed of `links/lower-effort` the neighbours kept 85%, where a test asks for 95, so it was taken out again. That probably only moved the seeds. On the one that failed, all eight homes took most of their bytes by unicast, and the log shows their controllers taking the starved class for a cap on multicast. Four other seeds had no unicast. That fault is still there, and is listed.

@@ -47,6 +47,8 @@ struct State {
     others_refusals: Vec<Refusals>,
     /// The name that was asked for, and then that of the build which its index has led to.
     names: Vec<Name>,
+    /// The build that a preload's index has led to.
+    preloaded: Option<Name>,
     index: Index,
     has_answered: bool,
     /// Whether the fleet has said anything of the game since the install last turned to the mirror.
@@ -72,6 +74,7 @@ impl Watch {
             refusals: refusals_of(&choice.provider),
             others_refusals: choice.silent.iter().filter_map(refusals_of).collect(),
             names: vec![name],
+            preloaded: None,
             index: Index::Awaited,
             has_answered: false,
             is_back: false,
@@ -105,14 +108,16 @@ impl Watch {
     pub fn forget_build(&self) {
         let mut state = lock(&self.0);
         state.names.truncate(1);
+        state.preloaded = None;
         state.index = Index::Awaited;
     }
 
     /// Says that the index has come. A preload is not refused with its build, so that keeps only its own name.
     pub fn note_build(&self, build: Name) {
         let mut state = lock(&self.0);
-        if !state.names[0].is_preview() {
-            state.names.push(build);
+        match state.names[0].is_preview() {
+            true => state.preloaded = Some(build),
+            false => state.names.push(build),
         }
         match state.index {
             Index::FromFleet if state.fallback.bar().is_none() => state.lift(),
@@ -150,7 +155,8 @@ impl State {
         }
         match (self.fallback.bar(), event) {
             (Some(reason), _) if before != Some(reason) => {
-                self.refusals.iter().for_each(|it| it.store(&self.names, reason))
+                let names = self.names_barred_by(reason);
+                self.refusals.iter().for_each(|it| it.store(&names, reason))
             }
             (None, Event::Offered) if !is_foreign => self.lift(),
             (None, _) if before.is_some() => self.lift(),
@@ -166,6 +172,17 @@ impl State {
             _ => {}
         }
         self.steer();
+    }
+
+    /// Two refusals of a preload also hold for the install that would follow it.
+    fn names_barred_by(&self, reason: Refusal) -> Vec<Name> {
+        let asked = Some(&self.names[0]).filter(|name| name.is_preview());
+        let installed = match (reason, &self.preloaded) {
+            (Refusal::Withdrawn, Some(build)) => Some(build.clone()),
+            (Refusal::NotEntitled, None) => asked.and_then(Name::owner),
+            _ => None,
+        };
+        self.names.iter().cloned().chain(installed).collect()
     }
 
     fn note_answer(&mut self, is_of_game: bool) {
