@@ -10,7 +10,7 @@ A link that was full before its consoles came hid its queue in their least delay
 A link's members get the same packets, so one that most of them miss was dropped above them. [The manual](../docs/internals/links.md#a-links-room) has the rules.
 
 - **The sample follows from packet numbers.** Each layer has up to 64 evenly spaced packets in a slot of 200 ms, so a witness needs no instructions, and its sample is one word for each layer at any rate.
-- **Silence means calm.** Only trouble is sent, so a calm link costs nothing, and a lost sample can only delay a cut.
+- **Silence means calm.** Only trouble is sent, so a calm home costs nothing, and a lost sample can only delay a cut.
 - **A link is a witness of its parent,** with what its own witnesses have in common. One rule then serves every level, and one liar on each access link can't speak for it.
 - **A reading errs high.** The load is the most that may have been on the link, since the next reading can lower a room at once, and only slow growth raises it.
 
@@ -68,6 +68,47 @@ A jam used to outlast its last trip by 12 s, since a trip counted for 6 s even o
 - **Going straight back once a standing queue has gone.** At the lowest layers a slot has a packet or two, so readings have gaps, and each gap looked like the end of the collapse. One seed's slowest console took 91 s. It might work if witnesses also said that they are calm, which was not tried.
 
 Any blind search is too slow for a target of 5 s. From a hundredth of the rate it takes seven doublings of 0.7 s each, after waiting on average 3 s for the last overshoot to clear, so about 8 s.
+
+## On the reporting seeds
+
+"Before" is b9b47a34. "After" is 6bc72add with [the hold on parts](dividing-many-links.md#homes-without-multicast-and-parts) that was later taken out. It has the new controller too, with no memory of its line, so a change is not this work's alone. Each cell has the median, the p99 and the tail.
+
+| Row | Before | After | Dropped, % | Small packets a minute | Neighbours keep, % |
+|---|---|---|---|---|---|
+| `random/crowded` | 1.37, 3.39, 1.28 | 1.39, 3.40, 1.30 | 5.2 to 3.6 | 100 to 242 | |
+| `random/titles` | 1.32, 3.63, 1.61 | 1.32, 3.52, 1.53 | 0.7 to 0.1 | 74 to 85 | |
+| `random/full` | 2.92, 11.8, 3.06 | 2.18, 7.73, 1.91 | 22 to 9.8 | 198 to 269 | |
+| `random/wide` | 1.12, 2.23, 0.98 | 1.12, **2.59**, 1.00 | 0 | 54 to **63** | |
+| `random/collapse` | 1.40, 1.60, 1.13 | 1.44, 1.63, 1.16 | 1.2 to 1.1 | 60 to 81 | |
+| `random/neighbours` | 1.77, 3.48, 1.19 | 1.25, **4.08**, 1.18 | 0.4 to 0.6 | 58 to 267 | 111 to 103 |
+| `random/videos-at-a-fifth` | 1.90, 2.37, 1.21 | 1.38, 1.96, 0.97 | 1.5 to 1.6 | 67 to 311 | 91 to **87** |
+| `random/cubic-at-a-fifth` | 1.24, 2.12, 1.28 | 1.26, 2.02, 1.15 | 0.1 | 85 to 155 | 100 to **95** |
+| `links/crowded-nodes` | 1.40, 3.00, 1.36 | 1.46, 2.95, **1.46** | 6.0 to 5.2 | 92 to 221 | |
+| `links/crowded-lower-effort` | 1.37, 3.43, 1.36 | 1.46, 3.08, 1.39 | 7.0 to 4.3 | 80 to 176 | |
+| `links/many-builds` | 1.14, 1.76, 1.29 | 1.16, **2.27, 1.47** | 0 | 55 to 62 | |
+| `links/60-on-a-swing` | 1.18, 1.75, 1.23 | 1.17, 1.70, 1.20 | 1.8 to **2.5** | 48 to 81 | |
+| `links/cubic-neighbours` | 1.20, 1.48, 1.32 | 1.12, 1.31, 1.12 | 0.1 | 53 to 149 | 139 to 135 |
+| `links/bbr-neighbours` | 1.19, 1.70, 1.32 | 1.16, 1.68, 1.19 | 0.3 to 0.4 | 56 to 125 | 104 |
+| `links/video-neighbours` | 1.58, 2.11, 1.33 | 1.32, 2.08, 1.30 | 1.9 to 1.3 | 58 to 287 | 98 to 100 |
+| `links/lower-effort` | 1.42, 3.75, 1.60 | 1.48, 3.05, 1.69 | 7.6 to 3.6 | 106 to 261 | 100 |
+
+**The gain on crowded links' tail did not carry over from the tuning seeds.** What holds is that links drop less, and that a link which is full from the start is cut. After a collapse the median console is back in **17 s, where it took 12**, and the slowest in 22.5 s for 24.5.
+
+The rows that got worse were not traced. These are my guesses:
+
+- `many-builds` pays for layers that wait, and for a controller that finds its line later.
+- A calm link's extra packets are samples from homes that have another download. They should ride with the next report.
+- After a collapse the room grows from almost nothing, where a jam used to leave it uncut.
+
+With real processes in the lab, on 32 cores, "before" ran once and "after" three times.
+
+| Scenario: p99 | Before | After | Target |
+|---|---|---|---|
+| `caches-at-nodes` | 1.75 | 1.54, 1.43, 1.51 | 1.22 |
+| `caches-at-region` | 1.41 | 1.18, 1.17, 1.18 | 1.20 |
+| `hard-morning` | 3.11, with one unfinished | 2.84, 2.79, 2.80 | 1.9 |
+
+Homes behind a router's repeater no longer take 15% by unicast, which is the controller's gain. In both misses the slowest are homes without multicast, at 1.6 and 3.7. They keep only a quarter of a link against the first channels, which is the next thing to try.
 
 ## What I guessed wrong
 

@@ -16,12 +16,17 @@ Dividing links took 84% of the heartbeats' thread at 16,000 full links. An edge 
 
 The example `link_scale` plays one edge of 16, with 100,000 links of 50 consoles and five titles. It has no QUIC, and the other edges echo what it says, so it leaves out their words on links that it does not share.
 
-These are single runs of a debug build on a busy machine, from before the cheaper choices.
+These are single runs of a release build on a core of its own. The target is one core for the worker, with no heartbeat 50 ms late.
 
 | Consoles | The worker | The heartbeats' thread, and its longest run | Sessions | To each other edge |
 |---|---|---|---|---|
-| At their home edges | 0.69 cores | 0.09, 23 ms | 1.06 | 392 kB/s |
-| On three edges each | 1.10 | 0.02, 7 ms | 1.17 | 91 kB/s |
+| At their home edges | 0.39 cores | 0.07, 12 ms | 0.73 | 392 kB/s |
+| On three edges each | 0.80 | 0.02, 8 ms | 0.68 | 282 kB/s |
+
+Before the cheaper choices, a debug build on a busy machine gave the worker 0.69 and 1.10.
+
+The second case also drew 14,000 samples and 28,000 statuses a second, though its links have the map's rate. Either the edges opened more than fits or the echo misled them, which was not traced.
+The third case, in which every link is crowded, had not ended when the run's 230 s were up. So the budget for feedback is checked only by its arithmetic.
 
 ## Homes without multicast, and parts
 
@@ -32,4 +37,4 @@ A new part needs room for a fifth more than they ask, so no timer is needed to k
 
 In the lab that took the p99 of homes without multicast only from 1.91 to 1.64, and raised that of the rest from 1.28 to 1.38. Their many joins and leaves suggest that parts opened again whenever those homes tried their channels, and so seemed to ask for nothing.
 
-Commit b09cf131 kept their demand from parts for 10 s after they last made it. One run of the case then had a p99 of 1.31, where its limit is 1.4. But on one seed of `links/lower-effort` the neighbours kept 85%, where a test asks for 95, so it was taken out again. That probably only moved the seeds. On the one that failed, all eight homes took most of their bytes by unicast, and the log shows their controllers taking the starved class for a cap on multicast. Four other seeds had no unicast. That fault is still there, and is listed.
+Commit b09cf131 kept their demand from parts for 10 s after they last made it. Four runs of the case then had p99s of 1.26 to 1.37, where its limit is 1.4, and homes without multicast had 1.11 to 1.16. But on one seed of `links/lower-effort` the neighbours kept 85%, where a test asks for 95, so it was taken out again. That probably only moved the seeds. On the one that failed, all eight homes took most of their bytes by unicast, and the log shows their controllers taking the starved class for a cap on multicast. Four other seeds had no unicast. That fault is still there, and is listed.
