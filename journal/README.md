@@ -3,6 +3,7 @@
 Each entry records one design decision: the problem, the options with their measurements, and why one won. Figures are those of the
 commit that the entry names, and names in the code may have changed since. The [manual](../docs/README.md) describes the product as
 it is. Commit 400fe04 is version 0.1.0. The carousel is whole for the last time in 409932c, and 02b85f4 is its last release.
+Where an entry cites *the study*, it means a one-off trial of 0.6 that led to the change. Its scripts are not kept here, so the entry gives the figures that it uses.
 
 ## Packets and proofs
 
@@ -55,6 +56,8 @@ it is. Commit 400fe04 is version 0.1.0. The carousel is whole for the last time 
 | [Rate control](rate-control.md) | How does a console measure its line, and notice that it takes too much? |
 | [A remembered line](remembered-line.md) | What replaced the controller's twelve states, and what does a console keep between downloads? |
 | [A record of paths](record-of-paths.md) | How does a console notice copies, ignored leaves, slow joins and a poor address family? |
+| [Fading lines](fading-lines.md) | What rate does a console hold on Wi-Fi that changes every second? |
+| [Unicast on access links](unicast-on-access-links.md) | Why were fast homes without multicast the slowest of a morning, and what is left? |
 | [A console on its own line](own-line.md) | How does it follow a changing line, and spare a game and a video? |
 | [Giving way](giving-way.md) | How does it tell a video from a slower line, and a fast leave from a stall? |
 | [A fair start](fair-starts.md) | How does a quick first climb still find another download? |
@@ -73,6 +76,7 @@ it is. Commit 400fe04 is version 0.1.0. The carousel is whole for the last time 
 | [Boarding the right sweep](boarding-the-right-sweep.md) | Why did a real hard disk take far longer than a simulated one? |
 | [The roofline of a console's CPU](cpu-roofline.md) | How little CPU time could a download take, and what was worth changing? |
 | [Disks, libraries and the gateway, timed](timing-the-disks.md) | Which of the console's targets hold, and what limits the rest? |
+| [What installs still miss](what-installs-still-miss.md) | For each missed target of disks, CPU and memory, what was tried, and what is the limit? |
 | [Copying ahead](copying-ahead.md) | Why did an update leave its core idle for half of the time? |
 | [Shared memory](shared-memory.md) | Where do a download's memory and CPU time go? |
 | [Decode speed](decode-speed.md) | How short can the wait after the last packet be, and is the file read back? |
@@ -148,6 +152,7 @@ it is. Commit 400fe04 is version 0.1.0. The carousel is whole for the last time 
 | [Handshake size](handshake-size.md), [Random seeding](random-seeding.md) | What makes a console's arrival cheap? |
 | [Overload that lasts](overload-that-lasts.md) | Why did a release leave an edge overloaded for good? |
 | [Spare time](spare-time.md) | Why did five million consoles find half-idle edges shut, and what does a shard count instead? |
+| [Swamped edges](swamped-edges.md) | Why did an edge stay swamped once it had its CPU back, and how does it shed consoles? |
 | [The cost of an arrival](cost-of-an-arrival.md) | How far is a handshake from its floor, and why does that gap stand? |
 | [Departures from the draft](departures.md) | Why does the protocol differ from the draft, and from Flexicast? |
 | [Directions](directions.md) | How does a console reach its home edge with one handshake? |
@@ -176,6 +181,7 @@ it is. Commit 400fe04 is version 0.1.0. The carousel is whole for the last time 
 | [Checking the archive](checking-the-archive.md) | What did an independent check of the archive and of its replaced tests find? |
 | [Checking the merged fleet](checking-the-merged-fleet.md) | Do the promises hold on real processes after the fixes, and through key passes, leases and relays that fill? |
 | [Checking parts, repeaters and upgrades](checking-parts-and-upgrades.md) | Do parts, sweeps, repeaters and an upgrade from 0.4 keep the promises under faults? |
+| [Upgrading from 0.6](upgrading-from-0.6.md) | Do the changelog's steps take a loaded provider and its homes from 0.6 to 0.7? |
 | [Checking the release](checking-the-release.md) | What did the last independent check of 0.5 find? |
 | [Checking replaced tests](checking-replaced-tests.md) | Are the tests that were replaced after 0.5 as strict? |
 | [The cost of the fixes](cost-of-the-fixes.md) | What did the fixes after 0.5 cost, and what did fresh seeds find? |
@@ -223,11 +229,14 @@ it is. Commit 400fe04 is version 0.1.0. The carousel is whole for the last time 
 | [Summary consoles](summary-consoles.md), [Hosts set aside](lab-hosts-set-aside.md), [The true morning](true-morning.md) | How does the lab play a true-size morning, and which hosts count? |
 | [A lab for five million](lab-for-five-million.md) | How does the lab hold 100,000 access links, and lose nothing between hosts? |
 | [Light consoles](light-consoles.md) | How can the lab hold five million real connections? |
-| [Where the time goes](where-the-time-goes.md) | What limits the main job at full size? |
+| [Where the time goes](where-the-time-goes.md), [Five million on 48 edges](the-morning-on-48-edges.md) | What limits the main job at full size? |
 | [Lucky seeds](lucky-seeds.md) | What is done with a test that passed by the luck of its seed? |
+| [Measuring 0.7](measuring-0.7.md) | How does it compare with 0.6, 0.1 and the rival? |
+| [Running the old cases](running-the-old-cases.md) | Did the redesigns bring back a fault of an earlier release? |
 | [Timing the installs](timing-the-installs.md) | What did the new install path gain, on a quiet machine? |
 | [Checking the redesigns' tests](checking-the-redesigns-tests.md) | Did any replaced test get looser? |
 | [A check of the tests of links, admission and mirrors](checking-the-new-links-tests.md) | Are the tests that changed with them as strict? |
+| [Checking 0.7's promises](checking-0.7s-promises.md) | Do clients' records keep the promises after the redesigns, with passes, mirrors and checkpoints? |
 | [Audit](audit.md) | What did an independent checker find? |
 | [Checks side by side](checks-side-by-side.md) | Where did the time of CI go, and what did running its steps at once break? |
 | [The checks as a graph](checks-as-a-graph.md) | What does each check cost, and how do they share the cores without upsetting timed tests? |

@@ -110,6 +110,100 @@ With real processes in the lab, on 32 cores, "before" ran once and "after" three
 
 Homes behind a router's repeater no longer take 15% by unicast, which is the controller's gain. In both misses the slowest are homes without multicast, at 1.6 and 3.7. They keep only a quarter of a link against the first channels, which is the next thing to try.
 
+## Mending what got worse
+
+All figures here are from the tuning seeds, and "0.6" is b9b47a34 on the same seeds. Other work on the controller landed between some of these runs, so a difference of a few percent is chance.
+
+### A calm link's packets
+
+On `random/wide` a console had 69.6 small packets a minute, where 0.6 had 57.2 and no samples at all gave 55.0. I had guessed that homes with another download sent the samples. Most came from plain homes, whose own probes overfilled their lines until a slow leave took effect.
+
+| A witness on a link that is not watched | Packets a minute | Median beside neighbours: Cubic at a fifth, `random/neighbours` |
+|---|---|---|
+| Sends a loss's first three slots, and one in 32 | 69.6 | 1.32, 1.42 |
+| Sends one packet once a loss has lasted two slots | 60.3 | |
+| That, twice a minute at most, never just after a probe, and learns that it is a witness with its keys | 57.8 | **1.46, 1.61** |
+| The same, with a loss's first slot alone | 58.6 | 1.44, 1.50 |
+| That, and up to three *late* samples go with each report | **64.5** | 1.29, 1.32 |
+| Late samples only while it has joined nothing | 57.4* | 1.46, 1.45 |
+| **Late samples from 5 s after its start** | 57.4* | 1.40, 1.41 |
+
+A star marks eight seeds, on which 0.6 has 58.2. Rationing alone kept the invariant, but neighbours' losses last a single slot, so links went unread and consoles took the queue for a housemate's.
+Late samples cost no packet. They are too old to cut by, so they only have the link watched. The 64.5 was three homes that started together, overshot in the same slot and had a healthy link watched.
+
+I first forgot to pass late samples to the link above. A backbone over links of one home each was then never read, which a seed of the recovery trial found.
+
+A link that is watched still costs three to five times 0.6's packets. That is within [the budget](dividing-many-links.md#links-that-rest), and was left.
+
+### Seven titles on a link
+
+The ledger charged the slowest of `many-builds` 0.41 for layers that were closed though there was room. Its leaves are fast, and every swap left the room idle for 2.2 s, in case they were slow.
+
+| Three seeds | p99, tail | `random/titles`, where many leaves are slow |
+|---|---|---|
+| 0.6 | 1.62, 1.23 | 3.77, 1.36 |
+| Layers always wait | 1.93, 1.44 | 4.33, 1.40 |
+| **They wait only on a link that has overflowed in the last minute** | 1.79, 1.29* | 4.41, **1.52** |
+| They always wait, and an unknown line's stretch counts as 1.7 at most | 1.90, 1.39 | |
+| Both changes | 1.73, 1.32 | 4.18, 1.49 |
+
+The starred run had no waiting at all. With slow leaves the median fell from 1.40 to 1.37, but the tail may be worse, and links dropped 0.2% for 0.1%. The cap on unknown lines gained no more than chance, and was not kept.
+Consoles could say whether their leaves are fast, but they learn that only by overfilling their own lines, which a short link never lets them do.
+
+### Neighbours, again
+
+A cut leaves the channels what they were carrying, and beside a video's bursts that is nearly all. A brief overflow that loses packets now cuts too, but only down to what so many consoles would get by TCP beside eight neighbours. That floor is what the first rule lacked.
+
+| `random/videos-at-a-fifth`, with the third row's samples | Neighbours keep | Median |
+|---|---|---|
+| Brief overflows cut nothing | 88.7% | 1.44 |
+| **Down to a share beside 8, if packets were lost** | 94.0% | 1.57 |
+| The same for a growing queue too | 95.4% | 1.57 |
+| That, beside 16 | 96.2% | 1.62, with a p99 of 3.48 for 2.78 |
+
+Each point for the neighbours costs the consoles about 2% of their time, and no floor reached 100%. TCP gives way within a round trip, and a burst is over before a cut of 1 s can act. So only room that stands idle between bursts can match it.
+
+### After a collapse, again
+
+The 17 s for 12 was luck. On the tuning seeds 0.6 takes 15 s, and the new rules 12. A collapsed link goes through rounds of about 12 s, in which it is jammed for 7 s and then grows until it jams again. The row's collapse always lasts 25 s, so each version meets the end at its own point of that round.
+
+| Eight collapses of 25 to 36 s | Median, slowest | Refusals | Dropped |
+|---|---|---|---|
+| As it is | 12, 20.6 s | 2,085 | 1.1% |
+| A cut to under an eighth also doubles at each step, from the third | 12, 19 s | 2,453 | 1.2% |
+| The end of a jam lifts the cut, and consoles' slow start finds the room | 11, 20.4 s | 3,011 | 1.9% |
+
+Neither was kept. What quicker growth gains, it loses by being jammed for more of the time. Half of a jam and the climb come to about 8 s, as before.
+
+### Homes without multicast as witnesses
+
+Such a home holds its lowest layer, hears nothing and so sends no sample, which passed for calm. With a third of a link's homes like that, no loss could have two witnesses in three. A home that reports silence is no longer counted.
+
+### Where it stands
+
+These are the reporting seeds at df68d481, which also has that day's changes to the controller. "Before" is [the table above](#on-the-reporting-seeds). Each cell has the median, the p99 and the tail.
+
+| Row | 0.6 | Before | Now | Also |
+|---|---|---|---|---|
+| `random/wide` | 1.12, 2.23, 0.98 | 1.12, 2.59, 1.00 | 1.12, 2.60, 1.00 | 54, 63 and 52.5 packets a minute |
+| `links/many-builds` | 1.14, 1.76, 1.29 | 1.16, 2.27, 1.47 | 1.14, 1.81, 1.38 | |
+| `random/titles` | 1.32, 3.63, 1.61 | 1.32, 3.52, 1.53 | 1.29, **4.26, 1.77** | |
+| `random/crowded` | 1.37, 3.39, 1.28 | 1.39, 3.40, 1.30 | 1.39, **3.78, 1.41** | 5.2, 3.6 and **4.4%** dropped |
+| `random/collapse` | 1.40, 1.60, 1.13 | 1.44, 1.63, 1.16 | 1.40, 1.58, 1.14 | Back in 12, 17 and 12 s |
+| `random/neighbours` | 1.77, 3.48, 1.19 | 1.25, 4.08, 1.18 | 1.30, 2.58, 1.08 | Neighbours keep 111, 103 and 104% |
+| `random/videos-at-a-fifth` | 1.90, 2.37, 1.21 | 1.38, 1.96, 0.97 | 1.43, **2.36**, 1.15 | 91, 87 and 92.5% |
+| `random/cubic-at-a-fifth` | 1.24, 2.12, 1.28 | 1.26, 2.02, 1.15 | 1.22, 1.90, 1.12 | 100, 95 and **93.7%** |
+| `links/lower-effort` | 1.42, 3.75, 1.60 | 1.48, 3.05, 1.69 | 1.56, **3.83, 1.89** | |
+
+`random/full`, `links/60-on-a-swing` and the other rows were not played again. On a link that is a quarter of its map's rate before 24 consoles come, six seeds' p99 went from 3.41 to **5.24**, where 1.66 is possible.
+
+**So the invariant and `many-builds` were paid for on crowded links.** These losses were not traced, and the causes below are guesses.
+
+- The first overflow is read later. A console's first 5 s give no late sample, and the next waits for a report. An alarm for a *heavy* loss in those seconds would cost little.
+- With slow leaves, a link that does not wait overflows once a minute and is cut. It could remember for longer that it must wait.
+
+The targets for the tail, of 1.10 and 1.15, still miss. No division gained more than chance, and what helped was [knowing the lines](#the-steps-in-order). The target of 2% dropped has [its limit](#drops-and-their-limit) at about 2.7%.
+
 ## What I guessed wrong
 
 - **"Overflows come from growth."** Most came from swaps. To go from 7 to 8 units a title closes three layers and opens one, and slow leaves keep all four on the link for 2 s. The link then read as a third narrower than it was. A layer now waits for those that make room for it.

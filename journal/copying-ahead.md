@@ -23,10 +23,20 @@ Pieces take their room earlier, beside the rows. The rows are no longer than the
 
 ## What it gained
 
-**No gain was shown.** In [the benchmark](timing-the-disks.md) the update took 11.4, 11.6 and 12.3 s before, and 12.1, 11.4 and 11.0 after. Its CPU time rose from 2.6 to 2.8 s/GB, to 2.8 to 3.1. I had expected 3 s from the profile above, which was of a busy Xeon whose modelled drive was slow to answer.
-The benchmark's core was busy for about half of the time with both. I have no profile from after the change, so I don't know how much of this game is copied ahead. A test shows it only for one shifted pack. If a profile finds little, this should go again.
+**The real game showed no gain.** In [the benchmark](timing-the-disks.md) the update took 11.4, 11.6 and 12.3 s before, and 12.1, 11.4 and 11.0 after. Its CPU time rose from 2.6 to 2.8 s/GB, to 2.8 to 3.1. I had expected 3 s from the profile above, which was of a busy Xeon whose modelled drive was slow to answer.
+The benchmark's core was busy for about half of the time with both. I have no profile from after the change, so I don't know how much of this game is copied ahead.
 
-The patch takes its line 3.6 s and the core about 6.3, so 10 s need the two to overlap, or no wait for the disk at all.
+**A shifted pack gains a quarter, so it stays.** In a game of 0.8 GB, a pack of 450 MB got a new header and 120 MB of new bytes. One release build took its patch at 300 Mbit/s to SATA, with copying ahead switched on and off in turn, on a busy machine.
+
+| | On | Off |
+|---|---|---|
+| Seconds | 6.27, 6.18, 6.16 | 8.33, 8.22, 8.09 |
+| Of those, after the last packet | 2.49, 2.41, 2.38 | 4.56, 4.45, 4.32 |
+| CPU s/GB | 2.37, 2.36, 2.25 | 2.42, 2.39, 2.30 |
+
+That is its best case, where nearly every old piece is only moved. The real game changes thousands of small files, and a piece with one new byte must wait for the patch.
+
+That game's patch takes its line 3.6 s and the core about 6.3, so 10 s need the two to overlap, or no wait for the disk at all.
 
 ## Not built
 

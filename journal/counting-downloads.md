@@ -48,4 +48,11 @@ They count in their own totals, and ask by heartbeat whether another edge has ha
 
 ## Cost
 
-The manual's table is from one run of each size, on busy cores, and from before sets had lineages. The longest single step was 0.27 s at 930 downloads a second, and 0.86 s at 8,300. That holds up `status`, and no shard.
+`finished_scale 5000000 SECONDS`, an example in `tidecast-sender`, counts five million downloads in so many seconds, below 16,000 links. It runs 24 edges' sets in one process, so the bytes that are sent have no headers. Each edge's share was:
+
+| Seconds | Memory | File, and afterwards | Written | Sent | CPU |
+|---|---|---|---|---|---|
+| 5,400 | 26 MB | 7.3 and 0.5 MB | 0.4 MB/s | 0.7 Mbit/s | 1.3% of a core |
+| 600 | 73 MB | 30 and 2.4 MB | 3.2 MB/s | 5.9 Mbit/s | 11% |
+
+The table is from one run of each size, on busy cores, and from before sets had lineages. The longest single step was 0.27 s at 930 downloads a second, and 0.86 s at 8,300. That holds up `status`, and no shard.

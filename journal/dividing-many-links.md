@@ -26,7 +26,36 @@ These are single runs of a release build on a core of its own. The target is one
 Before the cheaper choices, a debug build on a busy machine gave the worker 0.69 and 1.10.
 
 The second case also drew 14,000 samples and 28,000 statuses a second, though its links have the map's rate. Either the edges opened more than fits or the echo misled them, which was not traced.
-The third case, in which every link is crowded, had not ended when the run's 230 s were up. So the budget for feedback is checked only by its arithmetic.
+
+## Links that rest
+
+The first large runs showed what that example had missed. With only 12,500 links, the worker took 0.3 to 0.95 cores of an edge, and links were 13% of a shard's profile. The profiles had four causes.
+
+| Cause | Mend |
+|---|---|
+| Every 80 ms the worker locked every link that had a console, or that it had heard of | A table of 8 bytes a link says when each next needs a look |
+| A link over half full was divided up to five times a second, though nothing had changed | A link *rests* until a console wants or holds other layers, or its demand for unicast changes. An edge reviews 1,000 resting links a second |
+| A title's counts took 1.4 kB on each link, and its histograms were trees | They are short sorted lists |
+| Each report locked its link for a guess that it seldom used. A relay's rate differs in every report, so each of those recounted the console up to the root | The guess is made only when it is used, and a rate is recounted when it is off by a 32nd |
+
+I first meant to skip a division only if *nothing* had changed. But 50 consoles' reports change something several times a second, so the small changes had to be told from the rest.
+A small map rests for less than its usual interval, and four rows of the simulation's table came out the same to the last digit.
+
+These are single runs of `link_scale` in the dev profile, in the threads' own CPU time on a busy machine. The mends were not measured apart.
+
+| 100,000 links | The worker, before | After | The heartbeats' thread, and its longest run |
+|---|---|---|---|
+| Calm, with consoles at home | 0.53 cores | 0.20 | 0.11, 18 ms |
+| Calm, with every link on every edge | 2.00 | 0.35 | 0.09, 17 ms |
+| All crowded | Not run | 0.64 | 0.15, 19 ms |
+
+The calm case still tells and hears of its 2,000 regions, which all the edges share.
+In the lab, on six edges with all 100,000 links, the worker then took 0.1 to 0.2 cores, and 0.5 at the loss of a site.
+
+**What an edge hears grew with the fleet.** Each other edge could send it 6,000 items a second, which is 426,000 among 72. Past 17 edges those rates now shrink, so that the sum stays at 96,000. That comes from reading the code, and its gain was not measured.
+
+**Feedback with every link crowded** was 2,900 samples and 10,200 statuses a second, or 26,000 packets with their acknowledgements. Over the calm case that cost 0.44 cores in the worker, 0.04 in the heartbeats' thread and 0.17 in the sessions.
+The example has no QUIC. At an estimated 60 µs for each exchange, that adds 0.8, so the whole is about 1.5 cores where the limit is 2.
 
 ## Homes without multicast, and parts
 
@@ -37,4 +66,6 @@ A new part needs room for a fifth more than they ask, so no timer is needed to k
 
 In the lab that took the p99 of homes without multicast only from 1.91 to 1.64, and raised that of the rest from 1.28 to 1.38. Their many joins and leaves suggest that parts opened again whenever those homes tried their channels, and so seemed to ask for nothing.
 
-Commit b09cf131 kept their demand from parts for 10 s after they last made it. Four runs of the case then had p99s of 1.26 to 1.37, where its limit is 1.4, and homes without multicast had 1.11 to 1.16. But on one seed of `links/lower-effort` the neighbours kept 85%, where a test asks for 95, so it was taken out again. That probably only moved the seeds. On the one that failed, all eight homes took most of their bytes by unicast, and the log shows their controllers taking the starved class for a cap on multicast. Four other seeds had no unicast. That fault is still there, and is listed.
+Commit b09cf131 kept their demand from parts for 10 s after they last made it. Four runs of the case then had p99s of 1.26 to 1.37, where its limit is 1.4, and homes without multicast had 1.11 to 1.16. But on one seed of `links/lower-effort` the neighbours kept 85%, where a test asks for 95, so it was taken out again. That probably only moved the seeds. On the one that failed, all eight homes took most of their bytes by unicast, and the log shows their controllers taking the starved class for a cap on multicast. Four other seeds had no unicast. That fault has [since been mended](unicast-on-access-links.md#a-starved-lower-effort-class).
+
+The hold is back, with a test of its own. The lab's case was not run again.

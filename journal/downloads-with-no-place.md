@@ -64,3 +64,25 @@ The two misses were not traced. Nor was this: in the run of the pause, 6,780 con
 Cores that others shared gave worse runs. There the relay's pause cost at most 2.7 and 3.1 s, and lost repeaters 3.0, 3.2 and 10.3. Lost relays cost 1.3 and 1.8 s, and were run only there. The small run with no majority had a p99 of 11 s, and 4.3 on quiet cores. Runs at load were mostly void there, as the edges never got their core.
 
 On quiet cores `outage-recovery` had a p99 stretch of 1.34 and `choked-edges` 1.17, and both met every bound. With summary consoles on shared cores, one of two runs of the first left two members without a key at a switch, while the fabric was up to 2.9 s behind. That was not traced.
+
+## The two misses, traced
+
+**The restart.** Edges serve 3.3 s after they start, and hear from a relay half a second later. A pass that was answered in between named no relay. The console then asked for news at gaps that doubled with each fruitless answer, and answers for keys and tickets counted too, so it could rest for 8 s. Only requests for news count now. With half of the measured homes whole, the last on a relay took 13.6 s before, and 8.7 s after, in one run each. A wired home took 10.2 s in the second.
+
+**The pause.** With 35 whole homes on the relay, none of them took over 0.5 s, while two summary consoles took 8.7 and 9.9 s. Those share threads with the light consoles, which sent about eight packets each in the pause. So part of the miss is the lab's. Homes on relays now [repeat less](swamped-edges.md).
+
+These runs were at or near 850357f0, on fresh seeds. The machine was so overloaded that in the runs of 36,000 the edges had not admitted everyone when the fault came. So they neither confirm nor replace the table above.
+
+| Fault | The last wired home | The last on a relay or repeater |
+|---|---|---|
+| A third of the edges die. Seconds lost | 0.6 | 0.3 |
+| All pause. Seconds until back | 2.2 | **11.3** |
+| All are dead for 20 s | 9.3 | **11.8** |
+| No majority, in a run that was cut short 35 s after | 8.5 | **30** |
+| A relay pauses. Seconds lost in three runs | | 2.6, 2.6, 2.1 |
+| Relays are lost | | 1.5, **8.1, 19.1** |
+| Repeaters are lost | | 1.7, 1.8, **3.5** |
+
+The later two of those three runs had two or three cores, on a machine with a load of up to 1,200. With no majority and half the crowd, the builds before and after ran side by side twice. Their last homes took 11.7 and 11.7 s, and then 20.1 and 20.4. `outage-recovery` and `choked-edges` met every bound, with a p99 stretch of 1.32 and 1.16.
+
+**No key at a switch.** Every turn of a console begins by leaving a channel whose last key ends within 0.46 s or so. It stays joined only if it gets no turn in that time, which a starved host can cause. The run with no majority had 426 such consoles, and each had been due at least 0.3 s before the switch. The two runs side by side had 307 and 0 before the changes, and 4,864 and 0 after.

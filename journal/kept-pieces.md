@@ -28,9 +28,7 @@ An update could already harm only what is in its work folder, and files got ther
 and deleting all come after that point. So the rule is in `keeping.rs` alone: before the journal binds, each file that has left must have the hashes that were
 claimed, and its pieces file is read back from the disk under its final name. The rule reads no file that stays, so a quicker check of those can't weaken it.
 
-A long file is not hashed a second time if its stamp shows no change, since that would add a third read of every changed pack. But exFAT has no change time, so a
-tool that restores the time of writing hides its mod there. The disk tells us which kind it is: a move changes the stamp just where there is a change time.
-Elsewhere the file is hashed again.
+At first a long file was not hashed a second time if its disk had a change time and that showed no write. [That lost a mod on tmpfs](bugs/bug-2120-mapped-mod-was-overwritten.md), so now every one is.
 
 ## The way back
 

@@ -54,5 +54,5 @@ With fast leaves the stretch fell from 1.60 to 1.65, to 1.16 to 1.17. The second
 
 - **With slow leaves,** a layer that was left has up to 1.2 s in its own queue after the leave acts. A drain does not wait for that, and cuts a second time. That is the 1.61 above.
 - **On uneven paths,** a set of layers that all take the longer path looks like a queue. The monitor would need a least delay for each layer that outlasts a leave.
-- **In a trickle of multicast, a flood can still get a forgery through.** I guessed that runs of four packets often hold none of the edge's. With runs of 32, 2 of 268 seeds of 31 such homes still failed, so that was taken out.
+- **In a trickle of multicast, a flood can still get a forgery through.** I guessed that runs of four packets often hold none of the edge's. With runs of 32, 2 of 268 seeds of 31 such homes still failed, so that was taken out. A search of seeds showed it until dfac8319, when none of 1,468 did, though nothing that judges packets had changed. A direct test shows it now: with one of the edge's packets each 900 ms, 1,105 of 1,500 forgeries pass, and with one each 300 ms none does.
 - **Each layer gets a flow's share** of a fair queue, so another download keeps only 35% of the line in the worst seed.

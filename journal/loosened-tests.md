@@ -81,4 +81,4 @@ renamed call, add an assertion, or move a test to another file as it was. These 
 | `a_whole_copy_stays_if_the_log_may_have_lost_its_publish` | The log now says which withdrawals are in doubt | Yes, and it adds a restart |
 
 The simulation's old trials draw what they drew, since the new troubles have generators of their own. Its check of silence has one new excuse, for a title that waits for its turn and wants no range, which no old trial plays.
-The fault tests that were changed before this round are in [bug 94](bugs/bug-94-changed-fault-tests.md).
+The fault tests that were changed before these are in [bug 94](bugs/bug-94-changed-fault-tests.md).

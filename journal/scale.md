@@ -180,3 +180,19 @@ These runs of `edge_load members` had `--unicast 0.0002 --early-reports 0`, on a
 | A member's CPU | 6.0 to 6.8 µs a second | 5.6 µs, or 2.8 cores in all |
 | The busiest second, over the mean | 1.29 to 1.34 | 1.42 |
 | Memory | 2.0 to 2.1 GB | 10.1 GB |
+
+## The same on twice the hosts
+
+The next run had 54 hosts of consoles and 5 of edges, with 24e44b1e's consoles and edges, and cost 74 core-hours. **It was void too.** A host with no time stolen was about 55% idle, but 52 of the 54 lost over a tenth at some time.
+
+| | Result | Goal |
+|---|---|---|
+| Complete, of those not revoked | All 249,888 | All |
+| Stretch: median, p99 | 1.129, 1.176 | 1.25 |
+| Wrong bytes, reused nonces, packets opened after a lockout | 0 | 0 |
+| Longest lockout, and a channel's longest gap | 23.8 s, 0.58 s | 30, 1 |
+| Silences over 10 s | **2**, of up to 15.3 s | 0 |
+| Switches with no key | **52** | 0 |
+
+Both silences and 49 of those switches came within 17 s of the sender's death, on two hosts that were losing 42 and 48% of their time. The other three were on a third host. No console on the other 51 hosts was silent for over 8 s or lacked a key.
+A console leaves only 0.4 s before its key ends, which such a host can't be relied on for. We did not run it again, since other runs had machines that lost 60%.

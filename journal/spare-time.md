@@ -61,7 +61,7 @@ The price is that its links learn of its rate every 5 s. It still acknowledges e
 
 ## What is left
 
-An eighth of the five million on three edges of eight virtual cores still collapsed, and differently. The edges had admitted until they were really full. One then took over another's channels, its shards fell from 3.2 cores to 1.4, and all three stayed swamped. A reserve of 15% does not cover that, and an edge has no way to shed members. Sending some of them off to live by their passes is the next thing to try. On nine edges the same crowd completed.
+An eighth of the five million on three edges of eight virtual cores still collapsed, and differently. The edges had admitted until they were really full. One then took over another's channels, its shards fell from 3.2 cores to 1.4, and all three stayed swamped. A reserve of 15% does not cover that, and an edge has no way to shed members. [Swamped edges](swamped-edges.md) has the causes and what was done. On nine edges the same crowd completed.
 
 ## Options
 

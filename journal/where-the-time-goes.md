@@ -18,8 +18,13 @@ After that run, [the lab](lab-for-five-million.md), [admission](spare-time.md) a
 7. **Do 250,000 whole consoles keep every promise?** One machine holds a seventh of them, and [the last such run](scale.md) was void.
 8. The first run for question 6 was void, as relays' homes cost the edges far more than members. **Does it hold now that they report less, on twice as many hosts of crowds?** We leave out the sender's death, which in an eighth takes a third of the fleet where the whole loses a 24th.
 9. Those edges were full at about 100,000 connections too. **Does everything else hold if edges are not short of CPU?** The same crowd has nine edges, and the sender's death again.
+10. **Why did summary consoles wait at an edge's death, and what do edges and senders' hosts spend their time on?** A quiet machine did not show those waits, and a busy one can't tell. An eighth on six edges, with all five builds, is stopped 80 s after the site's loss.
+11. **How few edges carry the crowd, once a member and the review of links are cheaper?** An eighth again, with all 100,000 links. Its answer sizes the whole, which is question 2 once more.
+12. **Does a fleet of 72 edges start, with 100,000 links and 192 relays, and what does its own talk cost?** No fleet has had over 24, and a failed start of the whole costs 60 core-hours. Eight edges to a host and a fortieth of the crowd can tell.
+13. **Six edges now recover from the site's loss. Can three, which stand for 24?** They have only the three smaller builds, which is about their share of the channels, and no sender's death.
+14. **Three can't. Do 48 edges carry all five million to the end, and which promises hold?** That is the whole, once. Its hosts are timed first, so that the fastest get the edges and the slowest get the fewest consoles.
 
-[The answers](#the-steps-after-the-rebuilding) are at the end.
+[The answers](#the-steps-after-the-rebuilding) are at the end, and those from question 10 on have [an entry of their own](the-morning-on-48-edges.md).
 
 ## The whole
 
@@ -174,4 +179,4 @@ The thread that reviews links took 0.3 to 0.8 cores of each edge for 12,500 link
 
 ### Whole consoles by the thousand (question 7)
 
-We ran only one host's share of `fleet-250k.toml`, on 32 cores. Its 9,261 consoles took 0.82 ms a second each, and with the fabric 8 to 9 cores. So the 27 hosts of eight cores that it had before can't give a valid run. It needs about 54, or 80 core-hours, and **was not run**.
+We ran only one host's share of `fleet-250k.toml`, on 32 cores. Its 9,261 consoles took 0.82 ms a second each, and with the fabric 8 to 9 cores. So the 27 hosts of eight cores that it had before can't give a valid run. It needs about 54, and [that run](scale.md#the-same-on-twice-the-hosts) was void too.

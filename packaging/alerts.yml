@@ -27,6 +27,7 @@ groups:
             If the archive is lost, run `tidecast seed-archive`.
       - alert: TidecastChangesLost
         # Only a witness can tell: either the fleet's folder, whose commands tell the edges, or Prometheus itself.
+        # Prometheus sees back 7 days, and the edges show a command's finding for a day. `seed-archive` ends the alert.
         # A restore that undoes a seeding goes back to an earlier history, which the last part looks for.
         expr: >-
           max by (job) (tidecast_lost_changes) == 1

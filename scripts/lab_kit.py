@@ -77,17 +77,27 @@ def leave_out(scenario: Table, names: set[str]) -> None:
         scale_crowd(crowd, factors)
 
 
-def take_share(scenario: Table, share: Fraction) -> None:
-    """Each edge, relay and copy of a link keeps as many consoles as it had."""
+def take_share(scenario: Table, share: Fraction, keeps_links: bool) -> None:
+    """Each edge keeps as many consoles as it had. So does each link and relay, unless all are kept."""
     for crowd in scenario["crowd"]:
         scale_crowd(crowd, [share] * 3)
-    for link in scenario["link"]:
+    for link in [] if keeps_links else scenario["link"]:
         link["count"] = math.ceil(link.get("count", 1) * share)
     for site in scenario.get("site", []):
         site["edges"] = math.ceil(site["edges"] * share)
     in_sites = sum(site["edges"] for site in scenario.get("site", []))
     fleet = scenario["fleet"]
     fleet["edges"] = in_sites or math.ceil(fleet["edges"] * share)
+
+
+def resize_fleet(scenario: Table, edges: int | None, threads: int | None) -> None:
+    fleet, sites = scenario["fleet"], scenario.get("site", [])
+    if edges:
+        for site in sites:
+            site["edges"] = math.ceil(site["edges"] * edges / fleet["edges"])
+        fleet["edges"] = sum(site["edges"] for site in sites) or edges
+    if threads:
+        fleet["threads_per_edge"] = threads
 
 
 def as_toml(value: Any) -> str:
@@ -125,6 +135,13 @@ def main() -> None:
     parser.add_argument("--program", type=Path, default="target/release/tidecast")
     parser.add_argument("--share", type=Fraction, default=1, help="such as 1/8")
     parser.add_argument(
+        "--edges", type=int, help="how many, if not the scenario's share"
+    )
+    parser.add_argument(
+        "--all-links", action="store_true", help="keep every link in a share"
+    )
+    parser.add_argument("--threads", type=int, help="each edge's, for its consoles")
+    parser.add_argument(
         "--without",
         nargs="+",
         default=[],
@@ -146,7 +163,8 @@ def main() -> None:
 
     scenario = tomllib.loads(options.scenario.read_text())
     leave_out(scenario, set(options.without))
-    take_share(scenario, options.share)
+    take_share(scenario, options.share, options.all_links)
+    resize_fleet(scenario, options.edges, options.threads)
     folder = options.folder
     folder.mkdir(parents=True)
     (folder / "scenario.toml").write_text("\n".join(pairs(scenario)) + "\n")

@@ -12,11 +12,16 @@ ROOT = Path(__file__).parent.parent
 PAGE = ROOT / "docs/internals/messages.md"
 HEADING = "## Tables\n"
 FIRST = ["Request", "Notice"]
+# Other pages send readers here for these kinds' meanings. The rest are left to the source.
+EXPLAINED = ["Refusal"]
 DEFINITION = re.compile(
     r"((?:^///.*\n)*)#\[derive\([^)]*Encode[^)]*\)\]\n((?:#\[.*\n)*)(?:pub\S* )?(\w+) (\w+) \{\n((?:.*\n)*?)\}",
-    re.M,
+    re.MULTILINE,
 )
-MEMBER = re.compile(r"((?:^ +///.*\n)*)(?:^ +#\[\w+.*\n)*?^( +)#\[(?:cbor\()?n\((\d+)\)(.*)\n +(?:pub\S* )?(.*)", re.M)
+MEMBER = re.compile(
+    r"((?:^ +///.*\n)*)(?:^ +#\[\w+.*\n)*?^( +)#\[(?:cbor\()?n\((\d+)\)(.*)\n +(?:pub\S* )?(.*)",
+    re.MULTILINE,
+)
 NAMES = {
     r"u\d+|usize|BlockIndex|ChannelIndex|LayerIndex|LinkIndex|EdgeId|Generation|TitleNumber": "integer",
     r"bool": "boolean",
@@ -72,27 +77,38 @@ def kinds(body: str) -> list[Row]:
 
 
 def table(heading: str, rows: list[Row]) -> str:
-    lines = (f"| {row.name} | {'; '.join(row.fields)} | {row.meaning} |\n" for row in rows)
-    return f"| {heading} | Fields | Meaning |\n|---|---|---|\n" + "".join(lines)
+    lines = (f"| {row.name} | {'; '.join(row.fields)} |\n" for row in rows)
+    return f"| {heading} | Fields |\n|---|---|\n" + "".join(lines)
+
+
+def listing(name: str, rows: list[Row]) -> str:
+    """An enum's kinds."""
+    if name in EXPLAINED:
+        return "| Kind | Meaning |\n|---|---|\n" + "".join(f"| {row.name} | {row.meaning} |\n" for row in rows)
+    if any(row.fields for row in rows):
+        return table("Kind", rows)
+    return ", ".join(row.name for row in rows) + ".\n"
 
 
 def tables() -> str:
     """The two kinds of message, and every type that they lead to."""
-    sources = (path.read_text() for path in ROOT.glob("crates/tidecast-wire/src/**/*.rs"))
-    definitions = {found[3]: found for source in sources for found in DEFINITION.findall(source)}
+    definitions = {
+        found[3]: (f"../../{path.relative_to(ROOT)}", *found)
+        for path in ROOT.glob("crates/tidecast-wire/src/**/*.rs")
+        for found in DEFINITION.findall(path.read_text())
+    }
     definitions["Layout"] = definitions.pop("LayoutFields")
     names, text = list(FIRST), HEADING
     structs: list[Row] = []
     for name in names:
-        comment, attributes, keyword, _, body = definitions[name]
+        source, comment, attributes, keyword, _, body = definitions[name]
         if keyword == "enum":
             rows = kinds(body)
-            text += f"\n### {name}\n\n{prose(comment)}\n\n{table('Kind', rows)}"
+            text += f"\n### {name}\n\n{prose(comment)} [Source]({source}).\n\n{listing(name, rows)}"
         else:
-            if "cbor" not in attributes:
-                comment += "It is an array of its fields, in order."
+            form = "" if "cbor" in attributes else ", an array of its fields in order"
             fields = [field(number, options, line) for _, _, number, options, line in MEMBER.findall(body)]
-            rows = [Row(f"`{name}`", fields, prose(comment))]
+            rows = [Row(f"[`{name}`]({source}){form}", fields, prose(comment))]
             structs += rows
         used = re.findall(r"\b[A-Z]\w+", " ".join(each for row in rows for each in row.fields))
         names += [other for other in dict.fromkeys(used) if other not in names]

@@ -17,6 +17,8 @@ from pathlib import Path
 from typing import Any
 
 INTERVAL_S = 2
+# Among thousands of processes it samples less often, so as to take at most this share of a core.
+MOST_CORES = 0.05
 # What /proc/stat counts, in its order.
 STATES = ["user", "user", "kernel", "idle", "disk", "kernel", "kernel", "stolen"]
 # A job that never takes this share of a core has no row.
@@ -46,9 +48,12 @@ def threads() -> dict[str, tuple[str, int, int]]:
 def sample(out: Path) -> None:
     before, began = threads(), time.time()
     with out.open("w", buffering=1) as file:
+        cost = 0.0
         while True:
-            time.sleep(INTERVAL_S)
+            time.sleep(max(INTERVAL_S, cost / MOST_CORES))
+            used = time.process_time()
             after, now = threads(), time.time()
+            cost = time.process_time() - used
             jobs: dict[str, list[float]] = defaultdict(lambda: [0, 0, 0])
             for thread, (job, *spent) in after.items():
                 earlier = before.get(thread, (job, 0, 0))[1:]

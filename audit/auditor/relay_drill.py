@@ -1,10 +1,8 @@
 """Keeps consoles' tickets and a relay's key, and goes on using them after each ban. It needs namespaces of its own."""
 
-import argparse
 import json
 import random
 import ssl
-import subprocess
 import sys
 import threading
 import time
@@ -19,6 +17,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from cryptography.hazmat.primitives.serialization import load_pem_private_key
 
 from .access import LOCKOUT_S, SLACK_S
+from .drills import Drill, main
 from .findings import Findings
 from .kernel_fleet import KernelFleet
 from .leaks import check_leaks, check_private
@@ -61,7 +60,8 @@ def check_holdout(holdout: Holdout, findings: Findings) -> None:
 def ask_relay(path: str, fields: dict[str, str]) -> tuple[int, bytes]:
     tls = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
     tls.check_hostname, tls.verify_mode = False, ssl.CERT_NONE
-    with suppress(OSError, HTTPException), closing(HTTPSConnection(RELAY, PORT, timeout=5, context=tls)) as relay:
+    relay = HTTPSConnection(RELAY, PORT, timeout=5, source_address=(CACHE, 0), context=tls)
+    with suppress(OSError, HTTPException), closing(relay):
         relay.request("GET", path, headers=fields)
         response = relay.getresponse()
         return response.status, response.read()
@@ -79,29 +79,17 @@ def signing_key(path: Path) -> Ed25519PrivateKey:
     return key
 
 
-class RelayDrill:
-    def __init__(self, fleet: KernelFleet, folder: Path, stack: ExitStack) -> None:
-        self.fleet, self.folder, self.stack, self.findings = fleet, folder, stack, Findings()
-        self.holdouts = {name: Holdout(name) for name in ("revoked", "expired", "withdrawn", "put-off", "fleet-dead")}
-        self.titles = {name: random.Random(name).randbytes(TITLE_BYTES) for name in (*self.holdouts, "embargoed")}
+class RelayBench(Drill):
+    """A fleet with a relay, which has each holdout's title as `own/NAME`, and a cache that keeps every ticket."""
+
+    def __init__(self, fleet: KernelFleet, stack: ExitStack, names: tuple[str, ...], title_bytes: int) -> None:
+        super().__init__(fleet, stack)
+        self.holdouts = {name: Holdout(name) for name in names}
+        self.titles = {name: random.Random(name).randbytes(title_bytes) for name in (*names, "embargoed")}
         self.hashes = {name: blake3(data).hexdigest() for name, data in self.titles.items()}
         # Each ticket, and the path with which it was seen.
         self.tickets: dict[str, str] = {}
         self.map = ""
-
-    def run(self, line: str, check: bool = True) -> subprocess.CompletedProcess[str]:
-        command = [str(self.fleet.binary), *line.split()]
-        return subprocess.run(command, cwd=self.folder, check=check, capture_output=True, text=True, timeout=120)
-
-    def start(self, line: str) -> None:
-        with (self.folder / "commands.log").open("ab") as log:
-            process = subprocess.Popen([self.fleet.binary, *line.split()], cwd=self.folder, stdout=log, stderr=log)
-        self.stack.enter_context(process)
-        self.stack.callback(process.kill)
-
-    def set_map(self, text: str) -> None:
-        (self.folder / "map.toml").write_text(text)
-        self.run("network set --fleet fleet map.toml")
 
     def set_up(self) -> None:
         self.run("status --fleet fleet --wait 60s")
@@ -131,6 +119,10 @@ class RelayDrill:
         class Forwarder(BaseHTTPRequestHandler):
             protocol_version = "HTTP/1.1"
 
+            def handle(self) -> None:
+                with suppress(OSError):
+                    super().handle()
+
             def do_GET(self) -> None:
                 # Edges check that a cache works with a request that has no ticket.
                 if ticket := self.headers["Authorization"]:
@@ -147,11 +139,14 @@ class RelayDrill:
         server.socket = tls.wrap_socket(server.socket, server_side=True)
         threading.Thread(target=server.serve_forever, daemon=True).start()
 
+    def tickets_to_show(self) -> list[tuple[str, str]]:
+        return list(self.tickets.items())
+
     def show_tickets(self, seconds: float) -> None:
-        """Asks for the start of each title, with every ticket that has been seen."""
+        """Asks for the start of each title, with the tickets that have been seen."""
         end = time.monotonic() + seconds
         while time.monotonic() < end:
-            for ticket, seen in list(self.tickets.items()):
+            for ticket, seen in self.tickets_to_show():
                 name = next(name for name, digest in self.hashes.items() if digest in seen)
                 path, asked = seen.rpartition("/")[0] + "/0", time.monotonic()
                 fields = {"Authorization": ticket, "Range": f"bytes=0-{SAMPLE_BYTES - 1}"}
@@ -163,6 +158,8 @@ class RelayDrill:
                     self.findings.breach("served-while-banned", f"a ticket for {name} got an embargoed title")
             time.sleep(0.3)
 
+
+class RelayDrill(RelayBench):
     def gets_with_key(self, key_file: str, title: str) -> bool:
         key = signing_key(self.folder / key_file)
         signature = key.sign(b"tidecast relay credential 1")
@@ -214,21 +211,13 @@ class RelayDrill:
             check_holdout(holdout, self.findings)
 
 
-def main() -> int:
-    parser = argparse.ArgumentParser(prog="auditor.relay_drill", description=__doc__)
-    parser.add_argument("binary", type=Path, help="the tidecast program")
-    parser.add_argument("dir", type=Path, help="a new folder for the fleet and the relay")
-    arguments = parser.parse_args()
-    folder = arguments.dir.resolve()
-    folder.mkdir(parents=True)
-    with closing(KernelFleet(arguments.binary.resolve(), folder / "fleet", 3)) as fleet, ExitStack() as stack:
-        drill = RelayDrill(fleet, folder, stack)
-        drill.set_up()
-        drill.steal()
-        drill.ban()
-    print(drill.findings)
-    return 1 if drill.findings.counts else 0
+def play(fleet: KernelFleet, stack: ExitStack) -> Findings:
+    drill = RelayDrill(fleet, stack, ("revoked", "expired", "withdrawn", "put-off", "fleet-dead"), TITLE_BYTES)
+    drill.set_up()
+    drill.steal()
+    drill.ban()
+    return drill.findings
 
 
 if __name__ == "__main__":
-    sys.exit(main())
+    sys.exit(main(__doc__, play))

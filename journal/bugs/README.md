@@ -519,6 +519,8 @@ Each entry says how a bug showed, what caused it, what was tried and what the fi
 | [1201](bug-1201-borne-out-by-a-late-count.md) | An edge that had just started bore out a leader whose clocks had stopped |
 | [1202](bug-1202-woken-leader-and-its-backlog.md) | A leader that woke served before it had confirmed what the archive held |
 | [1203](bug-1203-one-number-after-a-gap.md) | Clones that returned together used one epoch number with two secrets |
+| [1809](bug-1809-inherited-epoch.md) | A fleet that was paused before a mark used its clone's epoch number |
+| [2050](bug-2050-plan-needed-no-majority.md) | `plan` said that one edge of three must be up |
 | [1204](bug-1204-two-seeds-beyond-the-limits.md) | The fleet's simulation misjudged two of the manual's limits |
 | [1205](bug-1205-votes-that-returned-10-s-late.md) | A site's votes could return 10 s late |
 | [1206](bug-1206-offer-dropped-for-a-stale-heartbeat.md) | `continue-without` lost a ban if an edge had just heard a leader |
@@ -626,3 +628,17 @@ Each entry says how a bug showed, what caused it, what was tried and what the fi
 | [1863](bug-1863-kept-place-went-to-a-holder.md) | A place that was kept for a home with no data went to a holder |
 | [1900](bug-1900-an-import-undid-a-withdrawal.md) | An import that was run again undid a withdrawal |
 | [1901](bug-1901-a-late-copy-cost-the-patch.md) | A player gave its patch up while the mirror was still being copied |
+| [2120](bug-2120-mapped-mod-was-overwritten.md) | A mod that was written through a mapping was overwritten |
+| [2121](bug-2121-mod-of-a-source-went-unseen.md) | The old build was taken apart though a mod had spoilt a patch's source |
+| [2122](bug-2122-mod-before-the-move-was-not-listed.md) | A mod that came just before a long file's move was recorded as the build's |
+| [2123](bug-2123-withdrawn-update-kept-its-room.md) | An unfinished update to a withdrawn build kept its room |
+| [2150 to 2152](bug-2150-wrong-reports.md) | A report counted too many downloads, and understated peaks |
+| [1800](bug-1800-seat-returned-empty.md) | A voter's seat came back empty |
+| [1801 to 1807](bug-1801-what-a-tester-found-in-the-feed.md) | What a tester found in the feed and the map |
+| [1808](bug-1808-revoked-edge-named-the-revocations.md) | A publish could take its revocations from the revoked edge |
+| [1810](bug-1810-refused-preload.md) | A refused preload barred nothing |
+| [2000](bug-2000-summaries-unicast-outran-its-line.md) | A summary console's unicast outruns its line |
+| [2020](bug-2020-old-pass-got-a-good-token-refused.md) | A revoked player's pass got another player's token refused |
+| [2021](bug-2021-gateway-cut-the-response-to-a-renewed-token.md) | A gateway cut the response whose request had renewed its token |
+| [2022](bug-2022-woken-edge-served-banned-downloads.md) | An edge that woke from a pause served banned downloads |
+| [2023](bug-2023-retries-grew-with-the-fleet.md) | A console's retries grew with the size of the fleet |

@@ -12,6 +12,6 @@
 
 **The cause under the first.** A journal that really rots after such a kill lost those files in the same way. Now each taken file that is not wholly a build's is then set aside, as `rescued.yours-1` if its name is not known. At first that also kept every half-freed pack, which an older test caught. So an empty file now marks the time in which files are unconfirmed, and only then are any kept. `a_save_survives_a_kill_at_any_step_though_the_journal_then_rots` fails without this.
 
-**What is left.** A patch that does not fit is refused before the folder is read, so that figure can't count a mod.
+**A patch that did not fit** was still refused before the folder was read, so that figure left out a mod. Such a refusal now takes a survey first. It adds a long file's differing pieces twice, as they are kept and also fetched anew, and the whole of any other changed file. To use the plan's figure instead would have asked for a second copy of a modded pack. `a_patch_that_does_not_fit_asks_for_the_room_of_a_mod_too` fails without this.
 
 **Tests.** `earlier-release-finishes-a-killed-update.py` and `full-disk-asks-once-for-a-mod-of-0-6.py` in `tests/regressions/installs/`, which both fail without the fixes.

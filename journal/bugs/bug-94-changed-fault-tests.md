@@ -12,7 +12,7 @@
 |---|---|---|
 | `recovery` 2126 was ignored, and then deleted | No. It still has a silence, at 26.9 s | `heavy_loss_just_as_edges_die_still_breaks_promise_3` expects it |
 | `collapse` got a floor of 60 kbit/s | No. The floor moves 11 of the first 60 seeds. Without it, 8 of them have a silence, on links of 12 to 30 kbit/s | `a_link_that_falls_under_60_kbits_still_breaks_promise_3` plays all 11 with no floor. It expects silence, and no other breach |
-| Seeds that had failed lay past the tests' ranges | No | `collapse` 29 and `recovery` 2657 pass, and are in `later_seeds.rs`. `hostile` 41 failed until this round's work on rate control, and is in `seeds.rs`. `recovery` 2024 and 2128 fail, which `a_line_can_still_stay_slow_after_trouble` expects |
+| Seeds that had failed lay past the tests' ranges | No | `collapse` 29 and `recovery` 2657 pass, and are in `later_seeds.rs`. `hostile` 41 failed until later work on rate control, and is in `seeds.rs`. `recovery` 2024 and 2128 fail, which `a_line_can_still_stay_slow_after_trouble` expects |
 | The test of a steady line left out the start | No. See below | `the_start_of_a_download_still_overfills_a_steady_line` has the first 20 s again |
 | The simulation's damaged token was changed | Yes. `?` is a valid name, so the simulated edge took it for a token that never expires | It stands |
 | The simulation allowed 30 s after an expiry | The promise is 25 s | It is 25 s. No lockout was late in the first 720 seeds of `mixed` |

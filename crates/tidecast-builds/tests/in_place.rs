@@ -7,7 +7,7 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use rustix::fs::{XattrFlags, setxattr};
+use rustix::fs::{XattrFlags, fsetxattr, setxattr};
 use rustix::thread::{CapabilitySet, CapabilitySets, capabilities, set_capabilities};
 use tempfile::TempDir;
 use tidecast_builds::InPlaceSink;
@@ -69,6 +69,21 @@ fn an_indexer_that_keeps_setting_attributes_fails_no_download() {
         sink.finish().unwrap();
         assert!(fs::read(&path).unwrap() == bytes);
     }
+}
+
+/// A known issue. Only a lease can show that no mapping has changed the bytes, and a reader prevents that.
+#[test]
+#[should_panic(expected = "the indexer failed it")]
+fn an_indexer_that_holds_the_file_open_fails_no_download() {
+    let folder = TempDir::new_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let mut sink = FileSink::new(folder.path().join("game")).unwrap();
+    hand_over(&mut sink, NEW, usize::MAX).unwrap();
+    let held = File::open(folder.path().join("game.partial")).unwrap();
+    assert!(sink.confirm().unwrap());
+    // A file's times move in steps of up to 10 ms.
+    std::thread::sleep(Duration::from_millis(30));
+    fsetxattr(&held, "user.indexer", b"seen", XattrFlags::empty()).unwrap();
+    sink.finish().expect("the indexer failed it");
 }
 
 #[test]

@@ -195,16 +195,12 @@ fn stored_titles(scratch: &std::path::Path, count: u32) -> Outcome<(Store, Vec<T
     let (store, mut titles) = (Store::open(&config)?, Vec::new());
     for (number, layout) in (0..).zip(layouts) {
         let object = store.object(&CopyId::common(layout)).ok_or("the import left no object")?;
-        let coding = Coding::new(&layout.in_runs_of_a_file());
+        let layout = layout.in_runs_of_a_file();
+        let coding = Coding::new(&layout);
         // The disk's speed is not what is measured, so the rows start in the page cache.
         for generation in 0..coding.generations() {
             for id in 0..coding.rows(generation) {
-                object.read_row(
-                    &layout.in_runs_of_a_file(),
-                    generation,
-                    id.into(),
-                    Wait::ForDisk,
-                )?;
+                object.read_row(&layout, generation, id.into(), Wait::ForDisk)?;
             }
         }
         let plan = plan::derive(&layout, &PROVIDER, None);

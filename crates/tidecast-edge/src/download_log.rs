@@ -6,27 +6,30 @@ use std::collections::{BTreeSet, HashMap};
 use std::fs::{self, File};
 use std::io::{self, BufRead, BufReader, ErrorKind, Write};
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use serde::{Deserialize, Serialize};
 use tidecast_fleet::Fleet;
 use tidecast_sender::finished::Ended;
-use tidecast_sender::links::Outcomes;
+use tidecast_sender::links::{LinkStatus, Outcomes};
 use tidecast_wire::ids::Name;
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
 use crate::Stats;
+use crate::shard::cpu_time;
 
 /// The older file, and the one that is being written.
 const FILES: [&str; 2] = ["downloads.old.jsonl", "downloads.jsonl"];
+/// The peaks of the period that is under way. It is replaced whenever one rises, and outlasts a kill.
+const OPEN_PEAKS: &str = "peaks.json";
 /// A file of this size becomes the older one. It holds about 400,000 downloads.
 const FILE_BYTES: u64 = 128 << 20;
 const SAMPLE_EVERY: Duration = Duration::from_secs(1);
 /// A large map is sampled less often, so that this takes a hundredth of a core.
 const REST_PER_SAMPLE: u32 = 100;
-/// Peaks are written this often, and when the last download has ended.
+/// Peaks go into the log this often, and when the last download has ended.
 const PERIOD: Duration = Duration::from_mins(5);
 const LINKS_IN_AN_ENTRY: usize = 100;
 
@@ -51,11 +54,16 @@ pub enum LogEntry {
 }
 
 pub(crate) struct DownloadLog {
-    folder: PathBuf,
     fleet: Fleet,
     stats: Arc<Stats>,
-    /// Whoever writes holds this.
-    period: Mutex<Period>,
+    writer: Mutex<Writer>,
+}
+
+struct Writer {
+    folder: PathBuf,
+    /// Whether the peaks that the last run left open are in the log.
+    has_recovered: bool,
+    period: Period,
 }
 
 #[derive(Default)]
@@ -63,6 +71,7 @@ struct Period {
     began: Option<Instant>,
     titles: BTreeSet<Name>,
     peaks: HashMap<Name, Peak>,
+    is_unsaved: bool,
 }
 
 #[derive(Default)]
@@ -73,7 +82,7 @@ struct Peak {
 
 impl DownloadLog {
     pub fn new(folder: &Path, fleet: Fleet, stats: Arc<Stats>) -> Self {
-        Self { folder: folder.into(), fleet, stats, period: Mutex::default() }
+        Self { fleet, stats, writer: Writer::new(folder).into() }
     }
 
     /// Runs for as long as the edge does.
@@ -81,7 +90,13 @@ impl DownloadLog {
         let mut is_failing = false;
         loop {
             let log = self.clone();
-            let work = move || (log.sample(), log.write(false));
+            let work = move || {
+                // A wait for a core or a lock costs nothing, and must not put off the next sample.
+                let began = cpu_time();
+                log.sample();
+                let written = log.write(false);
+                (cpu_time().saturating_sub(began), written)
+            };
             let (took, written) = spawn_blocking(work).await.expect("it does not panic");
             if let (Err(cause), false) = (&written, is_failing) {
                 tracing::warn!("can't write the log of downloads: {cause}");
@@ -98,45 +113,94 @@ impl DownloadLog {
     ) -> io::Result<impl Iterator<Item = io::Result<LogEntry>> + use<>> {
         // A disk that is full can still be read.
         self.write(true).ok();
-        let _no_renaming = self.period.lock().expect("no writer panics");
-        read(&self.folder, title)
+        read(&self.writer().folder, title)
     }
 
-    /// Returns the time that this took.
-    fn sample(&self) -> Duration {
-        let (began, catalogue) = (Instant::now(), self.fleet.catalogue().borrow().clone());
+    fn sample(&self) {
+        let catalogue = self.fleet.catalogue().borrow().clone();
         let wanted = catalogue.titles.iter().filter(|(_, it)| self.stats.downloads(it.id()) > 0);
+        let wanted = wanted.filter(|(name, _)| !name.is_listing(|it| catalogue.is_build(it)));
         let titles = BTreeSet::from_iter(wanted.map(|(name, _)| whole(name)));
-        let mut period = self.period.lock().expect("no writer panics");
+        let period = &mut self.writer().period;
         if titles.is_empty() {
             period.began = None;
-            return Duration::ZERO;
+        } else {
+            period.note(titles, self.stats.link_statuses(&Outcomes::default()));
         }
-        period.began.get_or_insert(began);
-        period.titles.extend(titles);
-        for link in self.stats.link_statuses(&Outcomes::default()) {
-            let load_bps = link.multicast_bps.saturating_add(link.unicast_bps);
-            let peak = period.peaks.entry(link.name).or_default();
-            (peak.most_bps, peak.rate_bps) = (peak.most_bps.max(load_bps), link.rate_bps);
-        }
-        began.elapsed()
     }
 
     fn write(&self, ends_period: bool) -> io::Result<()> {
-        let mut period = self.period.lock().expect("no writer panics");
+        let (mut writer, catalogue) = (self.writer(), self.fleet.catalogue().borrow().clone());
         let now = self.fleet.wall_clock().start().duration_since(UNIX_EPOCH).unwrap_or_default();
         let ended = self.stats.take_ended().into_iter();
-        let at = now.as_secs();
-        let mut entries = Vec::from_iter(ended.map(|download| LogEntry::Download { at, download }));
-        if ends_period || period.began.is_none_or(|began| began.elapsed() >= PERIOD) {
-            let Period { titles, peaks, .. } = std::mem::take(&mut *period);
-            let used = peaks.into_iter().filter(|(_, peak)| peak.most_bps > 0);
-            let peaks = Vec::from_iter(used.map(|(name, it)| (name, it.most_bps, it.rate_bps)));
-            let entry =
-                |links: &[_]| LogEntry::Peaks { titles: titles.clone(), links: links.into() };
-            entries.extend(peaks.chunks(LINKS_IN_AN_ENTRY).map(entry));
+        let ended = ended.filter(|it| !it.title.is_listing(|it| catalogue.is_build(it)));
+        let entries = ended.map(|download| LogEntry::Download { at: now.as_secs(), download });
+        writer.write(entries.collect(), ends_period)
+    }
+
+    fn writer(&self) -> MutexGuard<'_, Writer> {
+        self.writer.lock().expect("no writer panics")
+    }
+}
+
+impl Writer {
+    fn new(folder: &Path) -> Self {
+        Self { folder: folder.into(), has_recovered: false, period: Period::default() }
+    }
+
+    fn write(&mut self, mut entries: Vec<LogEntry>, ends_period: bool) -> io::Result<()> {
+        let open = self.folder.join(OPEN_PEAKS);
+        if !self.has_recovered {
+            let left = unless_absent(fs::read(&open))?.unwrap_or_default();
+            entries.extend(serde_json::from_slice::<Vec<_>>(&left).unwrap_or_default());
         }
-        if entries.is_empty() { Ok(()) } else { append(&self.folder, &entries, FILE_BYTES) }
+        let ends = ends_period || self.period.began.is_none_or(|began| began.elapsed() >= PERIOD);
+        if ends {
+            entries.extend(self.period.entries());
+        }
+        if !entries.is_empty() {
+            append(&self.folder, &entries, FILE_BYTES)?;
+        }
+        self.has_recovered = true;
+        if ends {
+            self.period = Period::default();
+            unless_absent(fs::remove_file(open))?;
+        } else if self.period.is_unsaved {
+            let next = open.with_extension("new");
+            fs::write(&next, serde_json::to_vec(&self.period.entries())?)?;
+            fs::rename(next, open)?;
+            self.period.is_unsaved = false;
+        }
+        Ok(())
+    }
+}
+
+impl Period {
+    fn note(&mut self, titles: BTreeSet<Name>, links: Vec<LinkStatus>) {
+        self.began.get_or_insert_with(Instant::now);
+        self.is_unsaved |= !titles.is_subset(&self.titles);
+        self.titles.extend(titles);
+        for link in links {
+            let load_bps = link.multicast_bps.saturating_add(link.unicast_bps);
+            let peak = self.peaks.entry(link.name).or_default();
+            self.is_unsaved |= load_bps > peak.most_bps;
+            (peak.most_bps, peak.rate_bps) = (peak.most_bps.max(load_bps), link.rate_bps);
+        }
+    }
+
+    fn entries(&self) -> Vec<LogEntry> {
+        let used = self.peaks.iter().filter(|(_, peak)| peak.most_bps > 0);
+        let peaks = Vec::from_iter(used.map(|(name, it)| (name.clone(), it.most_bps, it.rate_bps)));
+        let entry =
+            |links: &[_]| LogEntry::Peaks { titles: self.titles.clone(), links: links.into() };
+        peaks.chunks(LINKS_IN_AN_ENTRY).map(entry).collect()
+    }
+}
+
+fn unless_absent<T>(outcome: io::Result<T>) -> io::Result<Option<T>> {
+    match outcome {
+        Err(cause) if cause.kind() == ErrorKind::NotFound => Ok(None),
+        outcome => outcome.map(Some),
     }
 }
 
@@ -161,7 +225,7 @@ fn read(
     title: &Name,
 ) -> io::Result<impl Iterator<Item = io::Result<LogEntry>> + use<>> {
     let opened = FILES.into_iter().map(|name| File::open(folder.join(name)));
-    let files = opened.filter(|it| !it.as_ref().is_err_and(|it| it.kind() == ErrorKind::NotFound));
+    let files = opened.filter_map(|it| unless_absent(it).transpose());
     let files: Vec<_> = files.collect::<io::Result<_>>()?;
     let title = title.clone();
     let is_about = move |entry: &LogEntry| match entry {
@@ -184,6 +248,24 @@ mod tests {
 
     fn about_game(folder: &Path) -> Vec<LogEntry> {
         read(folder, &"game".parse().unwrap()).unwrap().map(Result::unwrap).collect()
+    }
+
+    #[test]
+    fn a_killed_edge_keeps_its_peaks_and_logs_each_period_once() {
+        let folder = tempfile::tempdir().unwrap();
+        let run_until_killed = |loads_bps: &[u64]| {
+            let mut writer = Writer::new(folder.path());
+            for &unicast_bps in loads_bps {
+                let idle = LinkStatus::idle("root".parse().unwrap(), 9, 0, 0);
+                let link = LinkStatus { unicast_bps, ..idle };
+                writer.period.note(["game".parse().unwrap()].into(), vec![link]);
+                writer.write(Vec::new(), false).unwrap();
+            }
+        };
+        run_until_killed(&[2, 7, 3]);
+        run_until_killed(&[1]);
+        (0..2).for_each(|_| Writer::new(folder.path()).write(Vec::new(), false).unwrap());
+        assert_eq!(about_game(folder.path()), [peaks("game", 7), peaks("game", 1)]);
     }
 
     #[test]

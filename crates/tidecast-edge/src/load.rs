@@ -19,10 +19,10 @@ const FULL_DEBT: f64 = 0.1;
 /// A longer turn was a pause of the whole process, which says nothing of its load.
 const LONGEST_TURN: Duration = Duration::from_millis(500);
 /// A full shard is swamped while datagrams wait this long on average, over a window of the second.
-const SWAMPED_WAIT: (Duration, Duration) = (Duration::from_millis(250), Duration::from_millis(250));
-/// A full shard drops datagrams that have waited this long. Their consoles have repeated them
-/// or given up, and answering them would make every later one as late.
-const STALE: Duration = Duration::from_secs(1);
+const SWAMPED_WAIT: (Duration, Duration) = (Duration::from_millis(100), Duration::from_millis(250));
+/// A full shard drops datagrams that have waited this long. Those that it reads are then answered
+/// before their consoles repeat them or turn to their passes, so it does no work twice.
+const STALE: Duration = Duration::from_millis(150);
 
 /// One pass of a shard's loop.
 #[derive(Clone, Copy, Default)]

@@ -195,7 +195,7 @@ impl<S: Service, W: Surroundings> Shard<S, W> {
 }
 
 /// The calling thread's.
-fn cpu_time() -> Duration {
+pub(crate) fn cpu_time() -> Duration {
     Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default()
 }
 

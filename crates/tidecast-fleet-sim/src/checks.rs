@@ -1,4 +1,6 @@
 //! The fleet's promises, checked against what every edge would do for a console.
+//!
+//! The bans are of consoles, titles, releases, token keys, certificates, relays and rates.
 
 use std::collections::BTreeMap;
 use std::time::Duration;

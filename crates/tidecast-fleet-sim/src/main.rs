@@ -1,5 +1,6 @@
 //! Sweeps seeds of the fleet's simulation.
 
+use std::num::NonZeroUsize;
 use std::process::ExitCode;
 use std::sync::Mutex;
 use std::time::Instant;
@@ -14,16 +15,19 @@ struct Arguments {
     /// The first seed.
     #[arg(long, default_value_t = 0)]
     seed: u64,
-    /// How many seeds to run, on every core.
+    /// How many seeds to run.
     #[arg(long, default_value_t = 1)]
     seeds: u64,
+    /// How many to run at once. The default is one for each core.
+    #[arg(long)]
+    threads: Option<NonZeroUsize>,
     /// Print each fault and what the edges log. Twice, also each message.
     #[arg(long, action = clap::ArgAction::Count)]
     trace: u8,
 }
 
 fn main() -> ExitCode {
-    let Arguments { seed, seeds, trace } = Arguments::parse();
+    let Arguments { seed, seeds, threads, trace } = Arguments::parse();
     if trace > 0 {
         let level = if trace > 1 { Level::TRACE } else { Level::INFO };
         tracing_subscriber::fmt().without_time().with_target(false).with_max_level(level).init();
@@ -41,8 +45,8 @@ fn main() -> ExitCode {
             }
         }
     };
-    let cores = std::thread::available_parallelism().map_or(1, usize::from);
-    std::thread::scope(|scope| (0..cores).for_each(|_| drop(scope.spawn(work))));
+    let threads = threads.or(std::thread::available_parallelism().ok()).map_or(1, usize::from);
+    std::thread::scope(|scope| (0..threads).for_each(|_| drop(scope.spawn(work))));
     let (tally, failed) = results.into_inner().unwrap();
     println!("{failed} of {seeds} seeds failed in {:.0?}: {tally:?}", began.elapsed());
     ExitCode::from(u8::from(failed > 0))

@@ -23,9 +23,7 @@ fn the_first_seeds_break_no_promise() {
     assert!(all.resumed > 500 && all.studios > 50 && all.products > 50, "{all:?}");
 }
 
-/// A known issue, on a rare seed.
 #[test]
-#[should_panic(expected = "RepeatedEpoch")]
 fn a_fleet_that_returns_after_its_clone_shares_no_epoch_number_with_it() {
     let seed = 9_900_087_921;
     run(seed, &Mix::of(seed), None).unwrap();
@@ -39,13 +37,15 @@ fn a_seed_always_gives_the_same_run() {
 }
 
 /// Each line has a rule to break, the kind of run, its edges and faults, and the breach that must then be found.
+/// A slow search names the seed that last showed it, and starts there.
 macro_rules! planted {
-    ($($name:ident: $rule:ident, $kind:ident, $edges:literal, $faults:expr => $breach:pat,)*) => {$(
+    ($($name:ident: $rule:ident, $kind:ident, $edges:literal, $faults:expr $(, from $first:literal)? => $breach:pat,)*) => {$(
         #[test]
         fn $name() {
             let mix = Mix { kind: Kind::$kind, edges: $edges, faults: $faults.into() };
             let is_caught = |seed: &u64| matches!(run(*seed, &mix, Some(Rule::$rule)), Err($breach));
-            let seed = (0..SEEDS).find(is_caught).expect("no seed shows the breach");
+            let mut seeds = (0..SEEDS).cycle()$(.skip($first))?.take(SEEDS as usize);
+            let seed = seeds.find(is_caught).expect("no seed shows the breach");
             println!("{} is caught by seed {seed}", stringify!($rule));
             assert_eq!(run(seed, &mix, None).err(), None, "seed {seed}, with the rule kept");
         }
@@ -64,10 +64,10 @@ planted! {
     an_unguarded_old_command_lifts_a_ban:
         GuardEdits, Crashes, 3, [Pause] => LostBan(..),
     a_start_from_the_archive_alone_loses_a_change:
-        ConsultCopies, HarmedArchive, 3, [Crash, PowerCut, OldArchive] => LostBan(..) | SecondHistory(..),
+        ConsultCopies, HarmedArchive, 3, [Crash, PowerCut, OldArchive], from 380 => LostBan(..) | SecondHistory(..),
     a_founder_that_asks_only_the_edges_of_its_history_loses_a_change:
-        ConsultLaterEdges, HarmedBoth, 1, [AddEdge, EmptyDisks, EmptyDisks, OldArchive, OldArchive, OldArchive, OldArchive]
-            => SecondHistory(..),
+        ConsultLaterEdges, HarmedBoth, 1, [AddEdge, EmptyDisks, EmptyDisks, OldArchive, OldArchive, OldArchive, OldArchive],
+            from 342 => SecondHistory(..),
     a_fleet_that_needs_a_command_after_a_plain_rollback_is_seen:
         RefillArchive, HarmedArchive, 3, [PowerCut, OldArchive] => Stuck(_),
     a_founder_that_ignores_the_one_copy_in_reach_loses_a_change:

@@ -2,6 +2,18 @@
 //!
 //! Fleet time runs unbroken through an era. A new era starts when a leader can find no edge that
 //! still keeps the time, and an anchor from one era is never used in another.
+//!
+//! An edge drops its time when other edges, the latest epoch, the time in a new entry, or its own hardware or wall
+//! clock, have run ahead. A quorum bears its time out by a read or, while no other edge has a leader, by the clocks
+//! in their datagrams. After a stall of 1.5 s, only a read counts.
+//!
+//! A reading may come from a leader that has yet to notice its own pause. So an edge neither serves by a new time nor
+//! shows it to another, until a second reading or a quorum has confirmed it. A read whose time is far behind its own
+//! does not keep it current.
+//!
+//! A leader answers reads only while a quorum has a time near its own. As an era begins, the edges that accepted it
+//! before it was committed count from then. Otherwise the leader asks the others, and if a quorum has a time, the one
+//! that is furthest ahead counts.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;

@@ -7,6 +7,9 @@
 //! Each edge also remembers the last time that was settled, and carries it forward by its boot clock. That shows a
 //! step of its wall clock, but not a pause or a slew, which move both. So a memory can only speak against its
 //! own machine's clock, and never against another's.
+//!
+//! An edge is current only if it hears as many clocks as make a quorum, or hears another and one of them remembers a
+//! settled time. After a reboot, the last settled time still holds up the earlier bound.
 
 use std::collections::BTreeMap;
 use std::fs;

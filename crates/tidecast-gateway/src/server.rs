@@ -24,6 +24,7 @@ use crate::body::{Body, Cut, Piece, STUCK, Writer, proven_until};
 use crate::disk::{DISK_PATIENCE, Disk};
 use crate::hosts::Hosts;
 use crate::leases::InMemory;
+use crate::lock;
 use crate::names::{Names, PATIENCE};
 use crate::object::State;
 use crate::problem::Problem;
@@ -182,8 +183,8 @@ impl Gateway {
         }
         let name = selection::name(head.uri.path())?;
         let asked = Instant::now();
-        let credentials = self.token_source.credentials(&self.names, &name, &head.headers).await;
-        let credentials = Arc::new(credentials);
+        let mut credentials =
+            self.token_source.credentials(&self.names, &name, &head.headers).await;
         let client = (ends.client.ip(), head.headers.get(hyper::header::USER_AGENT).cloned());
         let select = |layout: &Layout| {
             selection::select(&head.method, &head.headers, &response::etag(layout), layout.length())
@@ -197,7 +198,8 @@ impl Gateway {
             Vec::from_iter(accesses.filter(|it| all.of(now, it).resume(now, &client, first_offset)))
         });
         let layout = self.names.resolve(&credentials).await?;
-        let deadline = asked + FIRST_BYTE;
+        lock(&self.names.fleet.tokens).follow_renewal(&mut credentials);
+        let (credentials, deadline) = (Arc::new(credentials), asked + FIRST_BYTE);
         let request = (credentials.clone(), ends, client, asked);
         if Index::may_be(layout.length()) {
             let lease = self.lease((credentials.in_use(), layout), deadline, true).await?;

@@ -91,11 +91,24 @@ impl TitleTokens {
         Credentials::new(clients.into_iter().chain(own).collect())
     }
 
+    /// Moves a request whose token has just renewed an earlier access to that, as any later request would be.
+    pub fn follow_renewal(&self, credentials: &mut Credentials) {
+        for access in &mut credentials.accesses {
+            let bearer = self.by_access.get(access).and_then(|held| held.bearer.as_ref());
+            let oldest = bearer.and_then(|bearer| self.oldest_with(&access.name, bearer));
+            access.holder = oldest.unwrap_or(access.holder);
+        }
+    }
+
     /// The oldest access that has this token, since that is the one whose download may be running.
+    fn oldest_with(&self, name: &Name, bearer: &Bearer) -> Option<Holder> {
+        let same = self.clients_of(name).filter(|(_, other)| other.is(bearer));
+        same.map(|(holder, _)| holder).min()
+    }
+
     fn access_of(&mut self, now: Time, name: &Name, token: &str) -> Access {
         let bearer = Bearer::new(token);
-        let same = self.clients_of(name).filter(|(_, other)| other.is(&bearer));
-        if let Some(holder) = same.map(|(holder, _)| holder).min() {
+        if let Some(holder) = self.oldest_with(name, &bearer) {
             return Access { name: name.clone(), holder };
         }
         self.clients += 1;

@@ -30,6 +30,12 @@ pub(crate) fn read_direction(datagram: &[u8], asked: &FirstId) -> Option<SocketA
     Some((ip, u16::from_be_bytes(*port)).into())
 }
 
+/// The edge that a datagram names to the console that sent this packet.
+#[cfg(fuzzing)]
+pub fn named_in_answer(datagram: &[u8], packet: &[u8]) -> Option<SocketAddr> {
+    read_direction(datagram, first_id(packet)?)
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

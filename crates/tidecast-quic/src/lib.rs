@@ -29,6 +29,8 @@ use std::net::SocketAddr;
 pub use acks::DATA_BYTES;
 pub use connection::Connection;
 pub use connection_id::{Mark, is_from_newcomer, mark_of, shard_of};
+#[cfg(fuzzing)]
+pub use direction::named_in_answer;
 pub use direction::{TAKES_DIRECTION, direction};
 pub use endpoint::{Arrival, Endpoint};
 pub use event::ConnectionEvent;

@@ -574,7 +574,8 @@ impl DownloadState {
         };
         let waited = self.waited(now);
         let (transfer, outbox) = (self.transfer.as_mut()?, &mut self.outbox);
-        transfer.ledger.do_without_unicast(self.has_only_pass && !has_relay);
+        let lacks_edge = self.has_only_pass || now < transfer.links.held_until;
+        transfer.ledger.do_without_unicast(lacks_edge && !has_relay);
         if let Some(began) = self.batch_began.take() {
             transfer.membership.read_delay.note_batch(now - began);
         }

@@ -122,7 +122,9 @@ impl Reporter {
             true => is_asking,
             false => {
                 let is_nearly_due = self.next_report - now < CALM_REPORTS / 2;
-                has_new_key && (is_nearly_due || self.declared == EPOCH_LENGTH)
+                let is_turning_to_relay = is_asking && transfer.is_by_unicast;
+                is_turning_to_relay
+                    || has_new_key && (is_nearly_due || self.declared == EPOCH_LENGTH)
             }
         };
         if has_company {
@@ -181,6 +183,8 @@ impl Reporter {
             outbox.send(Request::ReportInterval(interval));
         }
         outbox.send(Request::Report(*self.told.insert(transfer.measurements(now))));
+        let late = self.link_news.take_late_samples(transfer);
+        late.into_iter().for_each(|sample| outbox.send(Request::Sample(sample)));
         self.send_samples(now, transfer, outbox);
         self.next_report = now + interval.mul_f32(self.rng.random_range(spread));
     }

@@ -58,6 +58,7 @@ impl SharedLinks {
             is_short: !menu.open().without(status.open(channel)).is_empty(),
             is_full: self.is_full(),
             is_crowded: advice.is_crowded,
+            is_lower_effort: advice.lower_effort,
             troubled_since,
         }
     }

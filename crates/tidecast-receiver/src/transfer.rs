@@ -57,7 +57,7 @@ pub(crate) struct Transfer {
     pub account: Account,
     spare_rows: Vec<Vec<u8>>,
     /// What was decided at the last turn, and when the next is.
-    is_by_unicast: bool,
+    pub is_by_unicast: bool,
     pub layers_in_reach: u8,
     lent_bps: f64,
     /// The room for wanted blocks that comes on top of the layers.

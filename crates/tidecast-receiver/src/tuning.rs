@@ -79,6 +79,23 @@ pub const FOLLOW_MARKS: [f64; 3] = [0.4, 1.3, 4.5];
 /// The least and most by which the console takes more or less than the line meanwhile.
 pub const FOLLOW_OFFSET: [f64; 2] = [0.003, 0.08];
 
+// Riding a line that fades.
+
+/// A line fades if so many measurements, at most this far apart, each find it changed.
+pub const FADES: u32 = 3;
+pub const FADE_GAP: Duration = millis(9000);
+/// Such a change is by at least and at most these factors.
+pub const FADE_DEPTH: (f64, f64) = (1.04, 1.7);
+/// A queue that stands for this long is seldom a fade's.
+pub const LONGEST_FADE: Duration = millis(3500);
+/// Fades make a queue grow and fall by this many seconds in each.
+pub const FADE_GROWTH: f64 = 0.03;
+/// After each such span the console moves its rate, so as to have a queue for this share of the time.
+pub const RIDE_SPAN: Duration = millis(5000);
+pub const RIDE_QUEUED: f64 = 0.5;
+/// It moves by this share of the difference.
+pub const RIDE_STEP: f64 = 0.08;
+
 // Sharing.
 
 /// What a console keeps of its line beside another download.

@@ -16,7 +16,7 @@ pub mod scenario;
 mod seeded;
 
 pub use checker::Checker;
-pub use monitor::{ConsoleMonitor, Observations};
+pub use monitor::{ConsoleMonitor, Idle, KeylessSwitch, Observations};
 pub use object_bytes::ObjectBytes;
 pub use population::{ConsoleKind, Population};
 pub use record::Record;

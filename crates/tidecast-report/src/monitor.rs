@@ -23,10 +23,38 @@ const MAX_KEPT: usize = 64;
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ConsoleMonitor {
     silent_since: Duration,
-    waiting_since: Duration,
+    /// None once it has every block.
+    waiting_since: Option<Duration>,
+    last_ran: Duration,
+    /// Its idle time around the last key switch for which it had no key.
+    idle: Idle,
     evicted: Option<Duration>,
     channels: BTreeMap<[u8; 8], Membership>,
     seen: Observations,
+}
+
+/// A key switch that found a console joined with no key. Times are seconds from time 0.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct KeylessSwitch {
+    /// When its last key ended.
+    pub at_s: f32,
+    /// When it left the channel, got a key or ended.
+    pub until_s: f32,
+    /// The time around the switch in which it did not run.
+    pub idle: Idle,
+}
+
+/// The time between two turns of a summary or light console, or two blocks or keys of a whole one.
+///
+/// If it covers the moment when a console should leave, and the console was due by then, its host held it up.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Idle {
+    /// When it last ran.
+    pub ran_s: f32,
+    /// When it had asked to run again. A whole console does not say.
+    pub due_s: Option<f32>,
+    /// When it did.
+    pub woke_s: f32,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -45,22 +73,34 @@ pub struct Observations {
     pub(crate) refusals: u32,
     pub(crate) last_answer_was_refusal: bool,
     pub(crate) evictions: u32,
-    keyless_switches_ms: Vec<u32>,
-    keyless_switches_not_kept: u32,
+    keyless_switches: Vec<KeylessSwitch>,
+    pub(crate) keyless_switches_not_kept: u32,
 }
 
 impl ConsoleMonitor {
     /// For a console whose waits count from `start`: its first process's, or its object's release.
     pub fn new(start: Duration) -> Self {
-        let (channels, seen) = Default::default();
-        Self { silent_since: start, waiting_since: start, evicted: None, channels, seen }
+        let (last_ran, idle, evicted, channels, seen) = Default::default();
+        let (silent_since, waiting_since) = (start, Some(start));
+        Self { silent_since, waiting_since, last_ran, idle, evicted, channels, seen }
+    }
+
+    /// The lab gives a summary or light console the turn that was due at `due`.
+    pub fn takes_turn(&mut self, due: Duration, now: Duration) {
+        self.note_running(Some(due), now);
+    }
+
+    /// It needs no more blocks, so its read-back is no wait for one.
+    pub fn has_every_block(&mut self, now: Duration) {
+        self.end_wait(now);
+        self.waiting_since = None;
     }
 
     /// A block that the console needed, coded or not, was authenticated.
     pub fn verified(&mut self, now: Duration) {
         self.end_silence(now);
-        self.seen.waits.add(self.waiting_since..now);
-        self.waiting_since = self.waiting_since.max(now);
+        self.end_wait(now);
+        self.note_running(None, now);
         self.seen.first_block.get_or_insert(now);
         self.seen.last_answer_was_refusal = false;
     }
@@ -69,7 +109,7 @@ impl ConsoleMonitor {
     pub fn flowed(&mut self, span: Range<Duration>) {
         self.verified(span.start);
         self.silent_since = self.silent_since.max(span.end);
-        self.waiting_since = self.waiting_since.max(span.end);
+        self.waiting_since = self.waiting_since.map(|since| since.max(span.end));
     }
 
     /// An edge refused the console, and perhaps named a time to retry.
@@ -119,7 +159,7 @@ impl ConsoleMonitor {
         let mut ended = self.clone();
         ended.pass_switches(end);
         ended.end_silence(end);
-        ended.seen.waits.add(self.waiting_since..end);
+        ended.end_wait(end);
         ended.seen
     }
 
@@ -129,10 +169,31 @@ impl ConsoleMonitor {
         self.silent_since = self.silent_since.max(now);
     }
 
+    fn end_wait(&mut self, now: Duration) {
+        if let Some(since) = &mut self.waiting_since {
+            self.seen.waits.add(*since..now);
+            *since = now.max(*since);
+        }
+    }
+
+    fn note_running(&mut self, due: Option<Duration>, now: Duration) {
+        let idle = self.last_ran..now;
+        if self.channels.values().any(|it| it.joined && idle.contains(&it.keyed_until)) {
+            let [ran_s, woke_s] = [idle.start, idle.end].map(|at| at.as_secs_f32());
+            self.idle = Idle { ran_s, due_s: due.map(|at| at.as_secs_f32()), woke_s };
+        }
+        self.last_ran = self.last_ran.max(now);
+    }
+
     fn pass_switches(&mut self, now: Duration) {
+        self.note_running(None, now);
         for membership in self.channels.values_mut().filter(|membership| membership.joined) {
             while membership.keyed_until < now {
-                self.seen.note_keyless_switch(millis(membership.keyed_until));
+                self.seen.note_keyless_switch(KeylessSwitch {
+                    at_s: membership.keyed_until.as_secs_f32(),
+                    until_s: now.as_secs_f32(),
+                    idle: self.idle,
+                });
                 membership.keyed_until += EPOCH_LENGTH;
             }
         }
@@ -141,14 +202,16 @@ impl ConsoleMonitor {
 }
 
 impl Observations {
-    fn note_keyless_switch(&mut self, at_ms: u32) {
+    fn note_keyless_switch(&mut self, switch: KeylessSwitch) {
         // All channels switch together, though their keys' ends are estimated apart.
-        let same_switch = |&noted: &u32| noted.abs_diff(at_ms) < millis(EPOCH_LENGTH) / 2;
-        if self.keyless_switches_ms.iter().any(same_switch) {
+        let same_switch = |noted: &KeylessSwitch| {
+            (noted.at_s - switch.at_s).abs() < EPOCH_LENGTH.as_secs_f32() / 2.0
+        };
+        if self.keyless_switches.iter().any(same_switch) {
             return;
         }
-        if self.keyless_switches_ms.len() < MAX_KEPT {
-            self.keyless_switches_ms.push(at_ms);
+        if self.keyless_switches.len() < MAX_KEPT {
+            self.keyless_switches.push(switch);
         } else {
             self.keyless_switches_not_kept += 1;
         }
@@ -163,7 +226,6 @@ impl Observations {
             gaps.longest_other_ms =
                 gaps.longest_other_ms.max(next.0).next_multiple_of(millis(unit));
         }
-        self.keyless_switches_not_kept += self.keyless_switches_ms.drain(..).len() as u32;
         self
     }
 
@@ -177,10 +239,14 @@ impl Observations {
         self.waits.longest(excused)
     }
 
+    /// The second at which its longest wait began, if that was kept.
+    pub fn longest_wait_began(&self) -> Option<f64> {
+        self.waits.kept_ms.first().map(|&(_, start)| seconds(start))
+    }
+
     /// Key switches that found the console joined with no key, leaving out those while `stopped`.
-    pub fn keyless_switches(&self, stopped: impl Fn(f64) -> bool) -> u64 {
-        let running = self.keyless_switches_ms.iter().filter(|&&at| !stopped(seconds(at)));
-        running.count() as u64 + u64::from(self.keyless_switches_not_kept)
+    pub fn keyless_switches(&self, stopped: impl Fn(f64) -> bool) -> Vec<KeylessSwitch> {
+        self.keyless_switches.iter().filter(|it| !stopped(it.at_s.into())).copied().collect()
     }
 }
 

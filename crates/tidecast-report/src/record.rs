@@ -18,7 +18,7 @@ use crate::checker::Findings;
 use crate::scenario::{LinkCopy, Scenario};
 
 const MAGIC: &[u8] = b"tidecast record\n";
-const VERSION: u8 = 6;
+const VERSION: u8 = 7;
 const MAX_UNPACKED_BYTES: usize = 1 << 30;
 
 /// [`Record::peak_stolen`] is a mean over this long.

@@ -1,15 +1,16 @@
-//! Measures what 100,000 full links cost one of 16 edges, in CPU and in packets.
+//! Measures what 100,000 links cost one of 16 edges, in CPU and in packets.
 //!
 //! It runs one edge's real session table, channel sender and link worker on a virtual clock, with no
 //! QUIC and no channel packets. Every access link has 50 consoles of five titles. The other edges
 //! say of each link that they share whatever this one says of it.
 //!
-//!     cargo run --release -p tidecast-sender --example link_scale
+//!     cargo run --release -p tidecast-sender --example link_scale [CASE]
 
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
+use rustix::time::{ClockId, clock_gettime};
 use tidecast_sender::heartbeat::{self, Item};
 use tidecast_sender::links::Homes;
 use tidecast_sender::{
@@ -50,7 +51,8 @@ struct Case {
     name: &'static str,
     /// How many edges have each link's consoles.
     edges: usize,
-    /// What neighbours leave of a link's 2 Gbit/s.
+    /// A link's rate in the map, and what neighbours leave of it.
+    rate_bps: u64,
     room_bps: f64,
 }
 
@@ -69,11 +71,15 @@ fn main() {
         "| Links | Worker | Heartbeats' thread, and its longest run | Sessions | To each other edge | Samples and statuses a second |"
     );
     println!("|---|---|---|---|---|---|");
-    for case in [
-        Case { name: "Consoles at home", edges: 1, room_bps: 2e9 },
-        Case { name: "Each on three edges", edges: 3, room_bps: 2e9 },
-        Case { name: "At home, and all crowded", edges: 1, room_bps: 1.2e9 },
-    ] {
+    let cases = [
+        Case { name: "calm", edges: 1, rate_bps: 8 * GBIT, room_bps: 8e9 },
+        Case { name: "calm-on-all-edges", edges: EDGES, rate_bps: 8 * GBIT, room_bps: 8e9 },
+        Case { name: "full", edges: 1, rate_bps: 2 * GBIT, room_bps: 2e9 },
+        Case { name: "full-on-three-edges", edges: 3, rate_bps: 2 * GBIT, room_bps: 2e9 },
+        Case { name: "crowded", edges: 1, rate_bps: 2 * GBIT, room_bps: 1.2e9 },
+    ];
+    let only = std::env::args().nth(1);
+    for case in cases.into_iter().filter(|it| only.as_ref().is_none_or(|only| only == it.name)) {
         let (Cost { worker, heartbeats, sessions, peer_bytes, samples }, statuses) = measure(case);
         let seconds = (TICK * MEASURED.len() as u32).as_secs_f64();
         let [worker, beats, sessions] =
@@ -89,7 +95,7 @@ fn main() {
 
 /// What the measured span cost, and the statuses that consoles were sent in it.
 fn measure(case: Case) -> (Cost, usize) {
-    let (catalogue, provider) = catalogue(LINKS);
+    let (catalogue, provider) = catalogue(LINKS, case.rate_bps);
     let (mut edge, mut cost) = (Edge::new(provider), Cost::default());
     let homes = Homes::new(catalogue.network.as_ref().unwrap());
     let home = |link: &usize| {
@@ -159,13 +165,14 @@ fn echo(beat: &[u8], from: EdgeId, case: Case) -> impl Iterator<Item = Vec<u8>> 
 }
 
 fn timed<T>((total, longest): &mut (Duration, Duration), work: impl FnOnce() -> T) -> T {
-    let began = Instant::now();
-    let result = work();
-    (*total, *longest) = (*total + began.elapsed(), began.elapsed().max(*longest));
+    let used = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap();
+    let (began, result) = (used(), work());
+    let took = used() - began;
+    (*total, *longest) = (*total + took, took.max(*longest));
     result
 }
 
-fn catalogue(access_links: usize) -> (Catalogue, Provider) {
+fn catalogue(access_links: usize, access_bps: u64) -> (Catalogue, Provider) {
     let regions = access_links / LINKS_PER_REGION;
     let link = |index: usize| {
         let (parent, rate_bps, prefixes) = match index.checked_sub(1 + regions) {
@@ -173,7 +180,7 @@ fn catalogue(access_links: usize) -> (Catalogue, Provider) {
             None => (Some(0), 20 * GBIT, Vec::new()),
             Some(access) => {
                 let prefix = Prefix::new(address(access * CONSOLES_PER_LINK), 26).unwrap();
-                (Some(1 + access / LINKS_PER_REGION), 2 * GBIT, vec![prefix])
+                (Some(1 + access / LINKS_PER_REGION), access_bps, vec![prefix])
             }
         };
         let (name, parent) = (index.to_string().parse().unwrap(), parent.map(|p| p as u32));
@@ -289,7 +296,7 @@ impl Edge {
             it.open.iter().map(|layer| title.plan.rate_bps(&title.layout, layer)).sum::<u64>()
         };
         let consoles = &mut self.consoles.all[sessions.clone()];
-        let lost = 1.0 - room_bps / consoles[..TITLES].iter().map(rate).sum::<u64>() as f64;
+        let lost = 1.0 - room_bps / consoles.iter().take(TITLES).map(rate).sum::<u64>() as f64;
         consoles[0].lossy_slots = if lost > 0.0 { consoles[0].lossy_slots + 1 } else { 0 };
         let (slots, slot, mut sent) = (consoles[0].lossy_slots, slot_at(moment.now.0), 0);
         for session in sessions.filter(|_| slots > 0) {

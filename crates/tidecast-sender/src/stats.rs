@@ -132,7 +132,7 @@ stats! {
     Counter unicast_repair_bytes,
     /// Bytes of keys, channel statuses and other messages to consoles.
     Counter control_bytes,
-    /// Consoles that were invited to move to their links' home edges.
+    /// Consoles that were invited to move to their links' home edges, or away for want of CPU.
     Counter invitations,
     /// Handshakes that were sent on to those edges before they began.
     Counter directions,

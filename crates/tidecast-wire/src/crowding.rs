@@ -20,7 +20,9 @@ pub const SETTLING: Duration = Duration::from_millis(3200);
 /// A sample is of the packets that are due in one *slot* of this length. Slots count from epoch 0.
 pub const SLOT: Duration = Duration::from_millis(200);
 const EPOCH_SLOTS: u64 = (EPOCH_LENGTH.as_millis() / SLOT.as_millis()) as u64;
-/// The slots between the samples of trouble that lasts, unless the edge asks for more.
+/// A [late](Sample::is_late) sample has waited for so many slots at most, which is a little over an epoch.
+pub const LATEST_SLOTS: u64 = 55;
+/// The most slots between the samples of a link that is watched.
 pub const CALM_BEAT: u8 = 32;
 /// A wait of so many milliseconds is a queue, and not jitter.
 pub const LEAST_QUEUE_MS: u16 = 6;
@@ -68,6 +70,9 @@ pub struct Sample {
     /// How many of those the slot added.
     #[cbor(n(5), default, skip_if = "is_default")]
     pub growth_ms: i16,
+    /// Whether it has waited for a report. It then only shows that the link is worth watching.
+    #[cbor(n(6), default, skip_if = "is_default")]
+    pub is_late: bool,
 }
 
 impl Sample {
@@ -148,7 +153,7 @@ pub struct LinkAdvice {
     /// For how many milliseconds it has had that loss or queue already.
     #[cbor(n(10), default, skip_if = "is_default")]
     pub age_ms: u16,
-    /// For a witness, the slots between its samples of trouble that lasts, if not [`CALM_BEAT`].
+    /// For a witness, the slots between its samples of trouble that lasts, while its link is watched.
     #[n(11)]
     pub beat: Option<u8>,
 }

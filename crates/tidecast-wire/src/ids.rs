@@ -150,6 +150,12 @@ impl Name {
         self.is_part() && self.0.bytes().rev().take(PART_DIGITS).all(|digit| digit == b'0')
     }
 
+    /// Whether this title only lists a build's parts, as its index and its preview do. Every check for an update
+    /// fetches one, so that is no download of the build.
+    pub fn is_listing(&self, is_build: impl FnOnce(&Self) -> bool) -> bool {
+        self.is_preview() || is_build(self)
+    }
+
     /// The name of the build that this is a part of, or else this name.
     pub fn whole(&self) -> &str {
         let is_hash =

@@ -16,6 +16,7 @@ use minicbor::{Decode, Encode};
 
 use crate::ids::{Name, ObjectId};
 use crate::layout::{BLOCK_LOG2, Layout, LayoutError};
+use crate::token::token_mark;
 
 /// The file that every mirror has. It tells a missing title from a wrong or expired URL.
 pub const MARKER_PATH: &str = "tidecast-mirror";
@@ -51,6 +52,21 @@ pub struct BranchFile {
     #[n(3)]
     #[cbor(with = "minicbor::bytes")]
     pub index: Option<Vec<u8>>,
+    /// For a build or its preview, the branches that have it. A player who is refused one is not told its builds.
+    #[n(4)]
+    pub branches: Vec<NameMark>,
+}
+
+/// Stands for a name, and does not give a private branch's away.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+#[cbor(transparent)]
+pub struct NameMark(#[n(0)] pub u64);
+
+impl NameMark {
+    /// The first 8 bytes of the name's BLAKE3 hash, big-endian.
+    pub fn of(name: &Name) -> Self {
+        Self(token_mark(name.as_str()))
+    }
 }
 
 /// Why bytes are not taken for a branch file.
@@ -69,8 +85,10 @@ pub enum BranchFileError {
 pub struct MirrorKey([u8; 32]);
 
 impl BranchFile {
-    /// The longest, which has room for any index.
+    /// The longest, which has room for any index and the most branches.
     pub const MAX_BYTES: usize = 32 << 10;
+    /// The most branches that one names.
+    pub const MAX_BRANCHES: usize = 1024;
 
     /// The file's bytes.
     pub fn sign(&self, key: &Ed25519KeyPair) -> Vec<u8> {
@@ -159,7 +177,8 @@ mod tests {
     fn no_changed_bit_of_a_branch_file_passes_its_key() {
         let [key, other] = [1, 2].map(|it| Ed25519KeyPair::from_seed_unchecked(&[it; 32]).unwrap());
         let (name, keys) = ("live".parse().unwrap(), [MirrorKey::of(&other), MirrorKey::of(&key)]);
-        let file = BranchFile { name, signed: 5, expires: 9, index: Some(vec![7; 20]) };
+        let branches = vec![NameMark::of(&name)];
+        let file = BranchFile { name, signed: 5, expires: 9, index: Some(vec![7; 20]), branches };
         let bytes = file.sign(&key);
         assert_eq!(BranchFile::read(&bytes, &keys), Ok(file));
         assert_eq!(BranchFile::read(&bytes, &keys[..1]), Err(BranchFileError::Unsigned));

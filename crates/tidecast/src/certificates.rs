@@ -33,7 +33,7 @@ pub enum Certificates {
     Renew(Renew),
     /// Write a folder from which another admin can run commands, or renew the certificate in it
     IssueAdmin(IssueAdmin),
-    /// The same for a studio, which can see and change only the titles and branches named NAME-...
+    /// Write or renew a studio's folder, which can see and change only the titles and branches named NAME-...
     IssueStudio(IssueStudio),
     /// Shut certificates out of the fleet for good, open connections included
     Revoke(Revoke),

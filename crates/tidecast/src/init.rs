@@ -79,7 +79,7 @@ pub struct Init {
 /// Where on its host a new edge listens.
 #[derive(Args)]
 pub struct Ports {
-    /// The UDP port for consoles [default: that of an edge which is on the host already, or else 4433]
+    /// The UDP and TCP port for consoles [default: that of an edge which is on the host already, or else 4433]
     #[arg(long, value_name = "PORT")]
     console_port: Option<u16>,
     /// The UDP port for other edges and admin commands [default: likewise, or else 4435]

@@ -68,7 +68,7 @@ use crate::output::{note, print_json, print_table, say};
 /// The exit code of a change that the fleet has taken, and its archive has not.
 const NOT_YET_CONFIRMED: u8 = 3;
 
-/// Delivers large files to many consoles at once, over encrypted multicast with QUIC for repair.
+/// Delivers large files and games' folders to many consoles at once, over encrypted multicast and QUIC.
 #[derive(Parser)]
 #[command(name = "tidecast", version)]
 enum Command {

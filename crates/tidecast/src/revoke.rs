@@ -18,7 +18,7 @@ use crate::{FleetOption, console_list, note, print_json, say};
 pub struct Consoles {
     #[command(flatten)]
     fleet: FleetOption,
-    /// The identities, as their tokens state them
+    /// The identities: PLATFORM/SUBJECT, or just the subject for a key with no platform
     #[arg(required_unless_present = "file", value_name = "CONSOLE_ID", value_parser = console_id)]
     consoles: Vec<ConsoleId>,
     /// A text file with an identity on each line, or - for standard input

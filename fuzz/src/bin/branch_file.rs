@@ -5,13 +5,14 @@
 use aws_lc_rs::signature::Ed25519KeyPair;
 use tidecast_builds::Index;
 use tidecast_fuzz::{Edit, edited};
-use tidecast_wire::mirror::{self, BranchFile, MirrorKey};
+use tidecast_wire::mirror::{self, BranchFile, MirrorKey, NameMark};
 
 libfuzzer_sys::fuzz_target!(|input: (Vec<Edit<'_>>, &str, Option<Vec<u8>>)| {
     let (edits, name, index) = input;
     let key = Ed25519KeyPair::from_seed_unchecked(&[1; 32]).unwrap();
     let name = name.parse().unwrap_or_else(|_| "live".parse().unwrap());
-    let file = BranchFile { name, signed: 1, expires: 2, index };
+    let branches = vec![NameMark::of(&name)];
+    let file = BranchFile { name, signed: 1, expires: 2, index, branches };
     let signed = file.sign(&key);
     let changed = edited(&signed, &edits);
     let checked = BranchFile::read(&changed, &[MirrorKey::of(&key)]);

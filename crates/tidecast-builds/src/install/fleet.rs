@@ -259,7 +259,11 @@ impl Source for Fleet<'_> {
     }
 
     fn look_up(&mut self, name: &Name) -> Result<Index> {
-        Ok(self.index_of(name, Need::Foreign)?.0)
+        let found = self.index_of(name, Need::Foreign);
+        if let Err(Error::Download(console::Error::Refused(Refusal::Withdrawn))) = found {
+            self.watch.iter().for_each(|watch| watch.note_withdrawal(name));
+        }
+        Ok(found?.0)
     }
 
     fn lineage(&mut self, installed: &Name) -> Result<Option<Lineage>> {

@@ -3,11 +3,13 @@
 //!
 //! The install is turned under the same lock as the rule is changed, so no request reaches the mirror after a bar.
 
+use std::slice;
 use std::sync::{Arc, Mutex};
 
-use tidecast_console::{Download, Event, Fallback, Name, Origin, Refusal, Way};
+use tidecast_console::{Download, Event, Fallback, Mirror, Name, Origin, Refusal, Way};
 use tidecast_net::now;
 use tidecast_wire::allowance::Allowance;
+use tidecast_wire::mirror::NameMark;
 
 use super::control::InstallControl;
 use crate::launcher::{Choice, Launcher, Provider, Refusals};
@@ -41,6 +43,7 @@ struct State {
     fallback: Fallback,
     control: InstallControl,
     origin: Origin,
+    mirror: Option<Mirror>,
     /// It keeps none if it has no mirror to bar.
     refusals: Option<Refusals>,
     /// Until this provider answers, the player may be a customer of these others.
@@ -71,6 +74,7 @@ impl Watch {
             fallback: Fallback::new(newcomers_allowance(choice, has_mirror), rand::random()),
             control,
             origin: Origin::Fleet,
+            mirror: launcher.mirror().cloned(),
             refusals: refusals_of(&choice.provider),
             others_refusals: choice.silent.iter().filter_map(refusals_of).collect(),
             names: vec![name],
@@ -128,6 +132,12 @@ impl Watch {
             }
         }
         state.steer();
+    }
+
+    /// Says that another build has been withdrawn, which the mirror's branch may still name.
+    pub fn note_withdrawal(&self, build: &Name) {
+        let state = lock(&self.0);
+        state.refusals.iter().for_each(|it| it.store(slice::from_ref(build), Refusal::Withdrawn));
     }
 
     pub fn run(&self) -> Verdict {
@@ -222,12 +232,28 @@ impl State {
     }
 
     fn recall(&mut self) {
+        let (kin, is_preload) = (self.kin(), self.names[0].is_preview());
+        // A branch's next build may be preloaded while its present one is held or withdrawn.
+        let carries_over = |reason: &Refusal| !is_preload || *reason == Refusal::NotEntitled;
+        let standing =
+            |it: &Refusals| it.find(&self.names).or_else(|| it.of_each(&kin).find(carries_over));
         let mut all = self.refusals.iter().chain(&self.others_refusals);
         if self.fallback.bar().is_none()
-            && let Some(reason) = all.find_map(|it| it.find(&self.names))
+            && let Some(reason) = all.find_map(standing)
         {
             self.fallback.recall(reason);
         }
+    }
+
+    /// Other names for what was asked for: a preload's owner, and a build's branches. An edge's offer outweighs them.
+    fn kin(&self) -> Vec<NameMark> {
+        let asked = &self.names[0];
+        let branches = match (self.index, &self.mirror) {
+            (Index::FromFleet, _) => return Vec::new(),
+            (Index::FromMirror, Some(mirror)) => mirror.branches_with(asked),
+            _ => Vec::new(),
+        };
+        asked.owner().iter().map(NameMark::of).chain(branches).collect()
     }
 }
 

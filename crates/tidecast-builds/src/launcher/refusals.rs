@@ -8,6 +8,7 @@ use std::path::PathBuf;
 
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
 use tidecast_console::{ConsoleProfile, Name, Refusal, private_scratch_folder};
+use tidecast_wire::mirror::NameMark;
 
 use crate::update::is_withheld;
 
@@ -33,9 +34,12 @@ impl Refusals {
 
     /// Any that stands for a game that goes by these names.
     pub fn find(&self, names: &[Name]) -> Option<Refusal> {
-        let mut stored = keys(names).filter_map(|name| fs::read(self.path(name).ok()?).ok());
-        // A file that was cut short still stands for a refusal.
-        stored.next().map(|bytes| minicbor::decode(&bytes).unwrap_or_default())
+        keys(names).find_map(|key| self.read(key))
+    }
+
+    /// Those that were given for any of these names alone.
+    pub fn of_each(&self, names: &[NameMark]) -> impl Iterator<Item = Refusal> {
+        names.iter().filter_map(|name| self.read(Some(*name)))
     }
 
     /// A refusal of a title is kept for that game, and any other for all games.
@@ -64,16 +68,21 @@ impl Refusals {
         }
     }
 
-    fn path(&self, name: Option<&Name>) -> io::Result<PathBuf> {
-        let hash = self.hasher.clone().update(name.map_or("", Name::as_str).as_bytes()).finalize();
+    fn read(&self, name: Option<NameMark>) -> Option<Refusal> {
+        // A file that was cut short still stands for a refusal.
+        Some(minicbor::decode(&self.path(name).and_then(fs::read).ok()?).unwrap_or_default())
+    }
+
+    fn path(&self, name: Option<NameMark>) -> io::Result<PathBuf> {
+        let hash = self.hasher.clone().update(&name.map_or(0, |it| it.0).to_be_bytes()).finalize();
         let folder = self.folder.clone().map_or_else(private_scratch_folder, Ok)?;
         Ok(folder.join(format!("refusal-{:.32}", hash.to_hex().as_str())))
     }
 }
 
 /// `None` stands for all games.
-fn keys(names: &[Name]) -> impl Iterator<Item = Option<&Name>> {
-    names.iter().map(Some).chain([None])
+fn keys(names: &[Name]) -> impl Iterator<Item = Option<NameMark>> {
+    names.iter().map(NameMark::of).map(Some).chain([None])
 }
 
 /// Nothing is verified, so this only keeps apart the players who share a machine.

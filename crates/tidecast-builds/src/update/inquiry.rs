@@ -112,7 +112,7 @@ impl Update<'_> {
     }
 
     /// The wanted build's manifest, and the size of the largest build on the way to it.
-    fn follow_manifests(&mut self, patches: &[Patch]) -> Result<(Arc<Manifest>, u64)> {
+    pub(super) fn follow_manifests(&mut self, patches: &[Patch]) -> Result<(Arc<Manifest>, u64)> {
         if patches.is_empty() {
             return Ok((self.wanted()?, self.index.size));
         }

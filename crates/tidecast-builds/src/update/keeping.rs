@@ -105,6 +105,7 @@ pub fn plan_departures(
                     && presumed_hashes(site, journal, place, file).is_some() =>
             {
                 replaced_pieces(site, (&journal.target, survey), (place, file))
+                    .inspect(|_| site.watch(place, file))
             }
             _ => None,
         };
@@ -175,14 +176,6 @@ impl Departure {
         Ok(())
     }
 
-    /// Whether what was read of it before it moved still counts.
-    fn is_stamp_enough(&self, now: FileStat) -> bool {
-        // A move changes the stamp on every disk that keeps a change time. Elsewhere a tool can hide
-        // its writes, and anywhere a time is too coarse to stake a save on.
-        matches!(self.found, Stat::File(then) if then.stamp != now.stamp)
-            && now.size > KEPT_WHOLE_UP_TO
-    }
-
     fn confirm(&self, site: &mut Site) -> Result<()> {
         let is_same = match (&self.found, site.disk.stat(&self.to)?) {
             _ if !is_in_work(&self.to) => true,
@@ -204,12 +197,13 @@ impl Departure {
             }
             Kept::Nothing | Kept::Whole(_) => true,
         };
-        if is_same && is_kept {
-            return Ok(());
-        }
+        if is_same && is_kept { Ok(()) } else { Err(self.disprove(site)) }
+    }
+
+    fn disprove(&self, site: &mut Site) -> Error {
         // One more round must do, however many other stamps are wrong.
         site.stamps.iter_mut().for_each(|stamps| stamps.have_lied = true);
-        Err(Error::Changed(self.from.clone()))
+        Error::Changed(self.from.clone())
     }
 
     /// What the application is told, unless the file was a build's.
@@ -233,12 +227,14 @@ pub fn confirm(site: &mut Site, departures: &[Departure]) -> Result<()> {
     let mut unread = Vec::new();
     for departure in departures.iter().filter(|it| is_in_work(&it.to)) {
         let Some(Stat::File(now)) = site.disk.stat(&departure.to)? else { continue };
-        if !departure.is_stamp_enough(now) {
-            site.forget(&departure.to);
-        }
-        if departure.replaced_pieces.is_none() && !site.has_read_any(&departure.to, now) {
+        if departure.replaced_pieces.is_none() {
             unread.push((departure.to.clone(), now));
+        } else if !site.is_watched(&departure.to, now) {
+            // Its stamp changed before it moved, and so no longer excuses the pieces that stay.
+            return Err(departure.disprove(site));
         }
+        // Even where there is a change time, a write through a mapping may leave the stamp as it was.
+        site.forget(&departure.to);
     }
     site.enter(Stage::Checking, unread.iter().map(|(_, file)| file.size).sum());
     // A patch has just read most of them.

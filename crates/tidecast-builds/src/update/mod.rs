@@ -10,6 +10,7 @@ mod identity;
 mod inquiry;
 mod journal;
 mod keeping;
+mod leftovers;
 mod needs;
 mod obstacles;
 mod outlook;
@@ -28,6 +29,7 @@ mod site;
 mod source;
 mod spelling;
 mod statement;
+mod storing;
 mod supply;
 mod survey;
 mod transaction;
@@ -48,7 +50,6 @@ use quick::{Sight, Stamps};
 use recognise::share_present;
 pub use record::{Record, Stamp};
 pub use replaced::Replaced;
-use room::check_download_fits;
 use route::{Route, decode_manifest};
 use site::Site;
 pub use source::{Labour, Source, Stage};
@@ -210,7 +211,7 @@ impl<'a> Update<'a> {
     }
 
     fn run(&mut self) -> Result<Outcome> {
-        let overtaken = self.overtaken_preloads();
+        let useless = self.leftovers();
         let applied = if self.resume()? { 0 } else { self.by_any_route(Self::travel)? };
         let mut left = Vec::new();
         for repairs in 0.. {
@@ -223,36 +224,11 @@ impl<'a> Update<'a> {
                 Some(_) => self.travel(&[])?,
             }
         }
-        for preload in overtaken {
-            let _it_only_takes_room = preload.remove(&mut self.site.disk);
+        for work in useless {
+            let _it_only_takes_room = work.remove(&mut self.site.disk);
         }
         self.site.disk.sync()?;
         Ok(Outcome { patches: applied, is_verified: self.site.stamps.is_none(), left })
-    }
-
-    /// Those of earlier builds that are out or withdrawn, and that the branch is not still to move to. Only the
-    /// fleet can tell, since a hotfix too is published after the preload that it comes before.
-    fn overtaken_preloads(&mut self) -> Vec<Work> {
-        // A check should not wait for the fleet, and neither should a game that can't be played.
-        if self.journal.base.id() == self.index.build || self.journal.notes.is_binding {
-            return Vec::new();
-        }
-        let mut preloads = self.work.preloads_before(&mut self.site.disk, self.index.serial);
-        preloads.retain(|(_, name)| {
-            use tidecast_console::Error::Refused;
-            matches!(
-                self.site.source.look_up(name),
-                Ok(_) | Err(Error::Download(Refused(Refusal::Withdrawn)))
-            )
-        });
-        let next = self.request.branch.as_ref().and_then(Name::preview);
-        let is_passed = |preload: &Work| match next.as_ref().map(|it| self.site.source.look_up(it))
-        {
-            Some(Ok(next)) => Work::of(next.build) != *preload,
-            Some(Err(error)) => is_unavailable(&error),
-            None => true,
-        };
-        preloads.into_iter().map(|it| it.0).filter(is_passed).collect()
     }
 
     fn preload(&mut self) -> Result<()> {
@@ -401,6 +377,9 @@ impl<'a> Update<'a> {
         if self.journal.base.id() != self.index.build || self.journal.notes.is_binding || is_first {
             self.work.remove_others(&mut self.site.disk)?;
         }
+        if self.recorded.as_ref().is_some_and(|held| held.id != self.index.build) {
+            let _only_helps_to_tidy = self.work.make_for_update(&mut self.site.disk, self.index);
+        }
         let route = Route::new(self.journal.base.clone(), self.work.clone());
         if titles.is_empty() {
             return Transaction::new(&mut self.site, &mut self.journal, route, &self.index.full)
@@ -416,10 +395,10 @@ impl<'a> Update<'a> {
                 Unpacked::ShortOfRoom(needed) => to_unpack = needed,
             }
         }
-        self.make_room(&titles, is_first).map_err(|error| match error {
-            Error::DiskFull { needed } => Error::DiskFull { needed: needed.min(to_unpack) },
-            error => error,
-        })?;
+        if let Some(needed) = self.make_room(&titles, is_first)? {
+            let needed = needed + self.room_for_changed_files(patches)?;
+            return Err(Error::DiskFull { needed: needed.min(to_unpack) });
+        }
         for (_, part) in &titles {
             self.work.remove_unpacking(&mut self.site.disk, part)?;
         }
@@ -477,32 +456,6 @@ impl<'a> Update<'a> {
     fn aim_at(&mut self, target: Arc<Manifest>) {
         (self.journal.target, self.journal.notes.identity) = (target, Some(self.identity.clone()));
         self.journal.notes.is_quick = self.site.stamps.is_some();
-    }
-
-    /// What an earlier run has staged makes way for the titles, if they fit only then.
-    fn make_room(&mut self, titles: &[(BuildId, Part)], is_first: bool) -> Result<()> {
-        let needed = match self.check_room(titles, is_first) {
-            Err(Error::DiskFull { needed }) if !self.journal.notes.is_binding => needed,
-            outcome => return outcome,
-        };
-        let staged = self.work.staged_files(&mut self.site.disk)?;
-        match needed.saturating_sub(staged.iter().map(|(_, room)| room).sum()) {
-            0 => staged.iter().try_for_each(|(path, _)| remove_all(&mut self.site.disk, path)),
-            needed => Err(Error::DiskFull { needed }),
-        }
-    }
-
-    /// To find out after the downloads that they can't be applied would waste them.
-    fn check_room(&mut self, titles: &[(BuildId, Part)], is_first: bool) -> Result<()> {
-        let (downloads, size) = (self.work.downloads(&mut self.site.disk)?, self.index.size);
-        let lacking: u64 = titles.iter().map(|(_, part)| self.work.lacking(&downloads, part)).sum();
-        let growth = match (downloads.is_empty(), is_first) {
-            (true, true) => size,
-            (true, false) => size.saturating_sub(self.journal.base.size()),
-            (false, _) => 0,
-        };
-        let certain = if is_first { lacking.max(growth) } else { lacking };
-        check_download_fits(&mut self.site.disk, certain, (growth, size))
     }
 
     /// The manifest of the wanted build.

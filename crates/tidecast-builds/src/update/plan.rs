@@ -11,7 +11,7 @@ use super::supply::Title;
 use super::survey::Survey;
 use super::work::{Work, make_folder};
 use crate::disk::{Change, Disk, Stat, remove_all};
-use crate::error::Result;
+use crate::error::{Error, Result};
 use crate::manifest::{Entry, Manifest};
 use crate::pack::Buffers;
 
@@ -26,6 +26,23 @@ pub struct Batch {
 
 /// For each build on the way and then the target, whether each of its pieces is staged.
 pub type Staged = Vec<Vec<bool>>;
+
+/// The old files that a [`forecast`] has counted on, with the stamps that they had before they were hashed.
+#[derive(Default)]
+pub struct Sources(Vec<(String, u64)>);
+
+impl Sources {
+    /// Fails if the forecast may no longer hold. A survey can't tell, since it skips the files that stay as they are.
+    pub fn check_unchanged(&self, site: &mut Site) -> Result<()> {
+        for (path, stamp) in &self.0 {
+            site.advance(0)?;
+            if !matches!(site.disk.stat(path)?, Some(Stat::File(now)) if now.stamp == *stamp) {
+                return Err(Error::Changed(path.clone()));
+            }
+        }
+        Ok(())
+    }
+}
 
 /// Finds what earlier runs have staged. `is_resumed` says that they may have freed some of it again.
 pub fn find_staged(
@@ -139,8 +156,8 @@ pub fn forecast(
     (site, survey): (&mut Site, &Survey),
     route: &Route,
     (batches, mut made): (&[Batch], Staged),
-) -> Result<Staged> {
-    let (is_sound, buffers) =
+) -> Result<(Staged, Sources)> {
+    let ((is_sound, sources), buffers) =
         (check_sources((site, survey), route, batches)?, &mut Buffers::default());
     for Batch { leg, build, title, needs } in batches {
         let mut given = HashSet::new();
@@ -164,7 +181,7 @@ pub fn forecast(
             .flat_map(|it| needs.twins(build, it))
             .for_each(|it| made[*leg][it] = true);
     }
-    Ok(made)
+    Ok((made, sources))
 }
 
 /// For each piece of the base, whether these batches read it and it has the right bytes.
@@ -172,9 +189,9 @@ fn check_sources(
     (site, survey): (&mut Site, &Survey),
     route: &Route,
     batches: &[Batch],
-) -> Result<Vec<bool>> {
+) -> Result<(Vec<bool>, Sources)> {
     let mut is_sound = vec![false; route.base.hashes().len()];
-    let mut is_read = is_sound.clone();
+    let (mut is_read, mut sources) = (is_sound.clone(), Sources::default());
     for Batch { leg, title, needs, .. } in batches {
         for frame in needs.frames(&title.table) {
             let spans = frame.recipe.sources().flat_map(|it| route.trace(*leg, it.range()));
@@ -192,6 +209,7 @@ fn check_sources(
                 site.stamps.iter_mut().for_each(|stamps| stamps.discard(file.path));
             }
         }
+        sources.0.push((path, found.stamp));
     }
-    Ok(is_sound)
+    Ok((is_sound, sources))
 }

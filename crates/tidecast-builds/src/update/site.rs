@@ -183,8 +183,15 @@ impl<'a> Site<'a> {
         Some(self.seen.get(&self.key(path)).filter(|it| it.0 == found.stamp)?.1.clone())
     }
 
-    /// Whether it has read some of the file as it is now.
-    pub fn has_read_any(&self, path: &str, found: FileStat) -> bool {
+    /// Follows a file's stamp through its moves, as if some of it had been read.
+    pub fn watch(&mut self, path: &str, found: FileStat) {
+        if !self.is_watched(path, found) {
+            self.partly_seen.insert(self.key(path), (found.stamp, PartlySeen::default()));
+        }
+    }
+
+    /// Whether some of the file was read, or it was [watched](Self::watch), and only this run has touched it since.
+    pub fn is_watched(&self, path: &str, found: FileStat) -> bool {
         let is_partly = self.partly_seen.get(&self.key(path)).is_some_and(|it| it.0 == found.stamp);
         is_partly || self.seen_whole(path, found).is_some()
     }

@@ -291,7 +291,7 @@ fn read_ahead(site: &mut Site, (target, glance): (&Manifest, &Glance), stage: St
         let is_left = glance.sight(entry) == Sight::Unneeded && found.size != entry.kind.size();
         if !is_left
             && site.recall(entry.path, found).is_none()
-            && !site.has_read_any(entry.path, found)
+            && !site.is_watched(entry.path, found)
         {
             site.disk.adopt(entry.path);
             site.disk.adopt(parent(entry.path));

@@ -15,7 +15,7 @@ use super::commit::{Commit, set_modes};
 use super::journal::Journal;
 use super::needs::{Needs, pieces_of};
 use super::obstacles::check_disk_holds;
-use super::plan::{Batch, Staged, batches, find_staged, forecast};
+use super::plan::{Batch, Sources, Staged, batches, find_staged, forecast};
 use super::room::{batch, bytes_of};
 use super::route::Route;
 use super::site::Site;
@@ -45,6 +45,8 @@ pub struct Transaction<'a, 's> {
     is_resumed: bool,
     /// It is empty while that is not known.
     staged: Staged,
+    /// What this round's frames are made from.
+    sources: Sources,
     has_tried_names: bool,
     buffers: Buffers,
 }
@@ -86,8 +88,8 @@ impl<'a, 's> Transaction<'a, 's> {
         route: Route,
         full: Option<&'a Part>,
     ) -> Self {
-        let (staged, has_tried_names, buffers) = Default::default();
-        Self { site, journal, route, full, is_resumed: false, staged, has_tried_names, buffers }
+        let (is_resumed, staged, sources, has_tried_names, buffers) = Default::default();
+        Self { site, journal, route, full, is_resumed, staged, sources, has_tried_names, buffers }
     }
 
     /// Stages all that a route of one title gives, as that arrives. `arrived` are the first bytes of its frames.
@@ -299,7 +301,9 @@ impl<'a, 's> Transaction<'a, 's> {
             // Hashes can't tell what half-freed pieces will give. The next round makes up for any lack.
             return Ok(hoped);
         }
-        let made = forecast((self.site, survey), &self.route, (&hoped, self.staged.clone()))?;
+        let (made, sources) =
+            forecast((self.site, survey), &self.route, (&hoped, self.staged.clone()))?;
+        self.sources = sources;
         let (is_made, build) =
             (made.last().expect("it has the target"), self.journal.target.clone());
         let mut batches =
@@ -359,6 +363,7 @@ impl<'a, 's> Transaction<'a, 's> {
             if frees[count] {
                 if !std::mem::replace(&mut is_clear, true) {
                     frames(batches).skip(count).try_for_each(|it| self.check(it.0, &it.2))?;
+                    self.sources.check_unchanged(self.site)?;
                     self.begin(survey)?;
                     self.site.enter(Stage::Applying, total);
                     self.site.source.expect(Labour::Staging, left);

@@ -18,6 +18,7 @@ pub const TAKEN: &str = ".tidecast/taken";
 /// Whoever may start the game must be able to see the journal.
 const ANYONE_MAY_LOOK: u16 = 0o055;
 const PRELOAD_MARK: &str = "preload";
+const UPDATE_MARK: &str = "update";
 const UNPACKING: &str = "unpacking-";
 const ID_DIGITS: usize = 16;
 
@@ -155,22 +156,40 @@ impl Work {
         for other in self.others(disk, true)?.iter().filter(|it| Some(*it) != needed.as_ref()) {
             remove_all(disk, &other.0)?;
         }
-        let mark = minicbor::to_vec((preview.serial, &preview.full.owner));
-        disk.change(
-            &join(&self.0, PRELOAD_MARK),
-            Change::Write(0, &mark.expect("a vector takes anything")),
-        )
+        self.write_mark(disk, PRELOAD_MARK, preview)
+    }
+
+    /// Makes it, and notes whose it is, so that a later check can ask whether that build was withdrawn.
+    pub fn make_for_update(&self, disk: &mut dyn Disk, index: &Index) -> Result<()> {
+        self.make(disk).and_then(|()| self.write_mark(disk, UPDATE_MARK, index))
     }
 
     /// The preloads of builds that came before this serial, with their names. Those of 0.5 say neither.
     pub fn preloads_before(&self, disk: &mut dyn Disk, serial: u64) -> Vec<(Self, Name)> {
         let others = self.others(disk, true).unwrap_or_default();
         Vec::from_iter(others.into_iter().filter_map(|other| {
-            let mut mark = [0; 2 * Name::MAX_BYTES];
-            let _it_is_shorter = disk.read(&join(&other.0, PRELOAD_MARK), 0, &mut mark);
-            let (own, name): (u64, Name) = minicbor::decode(&mark).ok()?;
+            let (own, name) = other.read_mark(disk, PRELOAD_MARK)?;
             (own < serial).then_some((other, name))
         }))
+    }
+
+    /// The unfinished updates to other builds, with those builds' names. Those of 0.6 have none.
+    pub fn other_updates(&self, disk: &mut dyn Disk) -> Vec<(Self, Name)> {
+        let others = self.others(disk, false).unwrap_or_default();
+        let named = |other: Self| other.read_mark(disk, UPDATE_MARK).map(|(_, name)| (other, name));
+        others.into_iter().filter_map(named).collect()
+    }
+
+    fn write_mark(&self, disk: &mut dyn Disk, kind: &str, index: &Index) -> Result<()> {
+        let mark = minicbor::to_vec((index.serial, &index.full.owner));
+        disk.change(&join(&self.0, kind), Change::Write(0, &mark.expect("a vector takes anything")))
+    }
+
+    /// Its build's serial and name.
+    fn read_mark(&self, disk: &mut dyn Disk, kind: &str) -> Option<(u64, Name)> {
+        let mut mark = [0; 2 * Name::MAX_BYTES];
+        let _it_is_shorter = disk.read(&join(&self.0, kind), 0, &mut mark);
+        minicbor::decode(&mark).ok()
     }
 
     pub fn is_preload(&self, disk: &mut dyn Disk) -> Result<bool> {

@@ -213,6 +213,26 @@ fn a_mod_needs_room_only_for_itself_and_an_update_without_that_says_how_much() {
 }
 
 #[test]
+fn a_patch_that_does_not_fit_asks_for_the_room_of_a_mod_too() {
+    let _turn = take_turn();
+    let new = shifted().file("level", noise(3, 3 * MIB));
+    let (studio, home) = (Studio::publish(&[&game(), &new], 1), TempDir::new().unwrap());
+    with_private_mounts(|| {
+        system(&format!("mount -t tmpfs tmpfs {}", home.path().display()));
+        player(&home).get_exactly(&studio, 0);
+        let mut own = game().bytes(PACK).to_vec();
+        own[20 * MIB..40 * MIB].reverse();
+        fs::write(home.path().join("game").join(PACK), &own).unwrap();
+        resize(&home, 68 * MIB);
+        let outcome = player(&home).try_get(&studio, 1);
+        let Err(Error::DiskFull { needed }) = outcome else { panic!("{outcome:?}") };
+        assert!(needed < LENGTH as u64, "{needed}");
+        resize(&home, 68 * MIB + needed as usize);
+        player(&home).get_and_keep_pieces(&studio, 1, PACK);
+    });
+}
+
+#[test]
 fn a_changed_pack_that_a_build_drops_stays_whole_only_if_there_is_room() {
     let _turn = take_turn();
     let renamed = game().without("data").file("renamed.pak", game().bytes(PACK));

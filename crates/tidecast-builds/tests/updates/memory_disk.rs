@@ -26,8 +26,12 @@ pub struct MemoryDisk {
     pub has_no_holes: bool,
     /// It then says that it has too little room to unpack an update beside the old build, though it never fills.
     pub is_tight: bool,
+    /// The room that it then says it has, if that is less.
+    pub free: Option<u64>,
     /// A file's stamps then show only which it is.
     pub has_no_times: bool,
+    /// If it has a change time, what that counts for each inode besides its edits: moves, and writes that keep their time.
+    pub change_times: Option<BTreeMap<usize, u64>>,
     /// It then keeps each name's first spelling.
     pub ignores_case: bool,
     /// It then has no links, no `?` in a name, and no name `aux`.
@@ -88,6 +92,17 @@ impl MemoryDisk {
         let others = self.edits.extract_if(.., |edit| Some(edit.0) != inode).collect();
         self.sync().unwrap();
         self.edits = others;
+    }
+
+    /// Writes as through a mapping on tmpfs, which changes no time.
+    pub fn write_unseen(&mut self, path: &str, offset: usize, bytes: &[u8]) {
+        self.edit(path, Edit::Write(offset, bytes.into()));
+        self.now.inodes[self.now.names[path]].1 -= 1;
+    }
+
+    pub fn note_change_time(&mut self, path: &str) {
+        let inode = self.now.names[path];
+        self.change_times.iter_mut().for_each(|times| *times.entry(inode).or_default() += 1);
     }
 
     pub fn inode(&self, path: &str) -> Option<usize> {
@@ -179,14 +194,20 @@ impl Disk for MemoryDisk {
             (Node::File(mode, bytes), changes) => {
                 let blocks = bytes.chunks(4096).filter(|block| **block != [0; 4096][..block.len()]);
                 let changes = if self.has_no_times { 0 } else { *changes };
+                let changed =
+                    *self.change_times.as_ref().and_then(|it| it.get(inode)).unwrap_or(&0);
                 Stat::File(FileStat {
                     mode: *mode,
                     size: bytes.len() as u64,
                     allocated: blocks.count() as u64 * 4096,
                     is_shared: self.linked.contains(inode),
-                    stamp: ((*inode as u64) << 32) + changes,
+                    stamp: ((*inode as u64) << 32) + changes + changed,
                     written: changes,
-                    marks: Marks { inode: *inode as u64, modified: changes as i64, changed: 0 },
+                    marks: Marks {
+                        inode: *inode as u64,
+                        modified: changes as i64,
+                        changed: changed as i64,
+                    },
                 })
             }
         }))
@@ -271,6 +292,7 @@ impl Disk for MemoryDisk {
                 let to = &*self.spell(to);
                 assert!(!is_folder(self, path) && !is_folder(self, to), "{path} to {to}");
                 self.rename(Some(path), Some((to, self.now.names[path])));
+                self.note_change_time(to);
             }
             Change::Remove | Change::RemoveIfEmpty => {
                 assert_eq!(is_folder(self, path), matches!(change, Change::RemoveIfEmpty));
@@ -290,7 +312,7 @@ impl Disk for MemoryDisk {
 
     fn room(&mut self) -> Result<Room, Error> {
         Ok(Room {
-            free: if self.is_tight { 127 << 20 } else { 1 << 40 },
+            free: if self.is_tight { self.free.unwrap_or(127 << 20) } else { 1 << 40 },
             cluster: 0,
             entries: None,
             can_punch: !self.has_no_holes,

@@ -123,3 +123,25 @@ fn a_preload_goes_once_a_later_build_has_overtaken_it_and_no_sooner() {
         assert_eq!(player.tree() != trees[wanted], stays, "{answer:?}, {is_awaited}, {wanted}");
     }
 }
+
+#[test]
+fn a_check_deletes_what_an_unfinished_update_has_staged_only_if_its_build_is_withdrawn() {
+    let trees = [0, 1].map(|seed| Tree::default().file("main.pak", noise(seed, 90_000)));
+    let mut studio = Studio::publish(&trees.each_ref(), 1);
+    let (start, staged) =
+        (Player::with(&studio, 0), format!(".tidecast/{:.16}/0", studio.indexes[1].build));
+    let mut killed = (0..).map(|fuse| {
+        let mut player = Player { fuse: Some(fuse), ..start.clone() };
+        player.try_get(&studio, 1).unwrap_err();
+        Player { fuse: None, ..player }
+    });
+    let killed = killed.find(|player| player.disk.inode(&staged).is_some()).unwrap();
+    for (answer, stays) in
+        [(Ok(1), true), (Err(Refusal::NotEntitled), true), (Err(Refusal::Withdrawn), false)]
+    {
+        studio.answers = [(studio.indexes[1].full.owner.clone(), answer)].into();
+        let mut player = killed.clone();
+        player.get(&studio, 0);
+        assert_eq!(player.tree() != trees[0], stays, "{answer:?}");
+    }
+}

@@ -6,6 +6,7 @@ use rand::prelude::*;
 use tidecast_builds::Onto;
 use tidecast_builds::internals::{Change, Disk, Record, put_back_on};
 
+use crate::memory_disk::MemoryDisk;
 use crate::player::{Costs, Player};
 use crate::studio::Studio;
 use crate::tree::{MIB, Tree, noise};
@@ -85,7 +86,7 @@ fn a_file_that_was_only_touched_is_read_once_and_one_that_is_gone_comes_back() {
 fn a_change_that_is_made_during_the_download_is_listed_too() {
     let (studio, mut steps) = (hotfixes(), 0);
     let mut player = Player::with(&studio, 0);
-    let meddle = &mut |disk: &mut crate::memory_disk::MemoryDisk| {
+    let meddle = &mut |disk: &mut MemoryDisk| {
         steps += usize::from(disk.stat(".tidecast/taken").unwrap().is_some());
         if steps == 1 {
             disk.change("settings", Change::Write(0, b"louder")).unwrap();
@@ -168,6 +169,63 @@ fn a_mod_that_a_stamp_hides_in_a_long_file_is_kept_if_it_is_in_the_way_and_stays
             }
         }
     }
+}
+
+/// Updates a long file on a disk with change times, and has `meddle` act once just before it moves.
+fn update_while(studio: &Studio, checks_fully: bool, meddle: fn(&mut MemoryDisk)) -> Player {
+    let (mut player, mut meddle) = (<Player>::default(), Some(meddle));
+    player.disk.change_times = Some(Default::default());
+    player.get_exactly(studio, 0);
+    player.request.checks_fully = checks_fully;
+    let once = &mut |disk: &mut MemoryDisk| {
+        if disk.inode(".tidecast/taken/unconfirmed").is_some() {
+            meddle.take().into_iter().for_each(|meddle| meddle(disk));
+        }
+    };
+    player.try_get_while(studio, 1, once).unwrap();
+    player
+}
+
+#[test]
+fn a_mod_that_changes_no_time_is_kept_though_the_file_was_read_before_it() {
+    let studio = long_packs();
+    let mut player =
+        update_while(&studio, true, |disk| disk.write_unseen("main.pak", 3 * MIB, b"a mod"));
+    player.get(&studio, 0);
+    put_back_on(&mut player.disk, "main.pak.yours-1.pieces", Onto::SameVersion).unwrap();
+    assert_eq!(&player.tree().bytes("main.pak")[3 * MIB..][..5], b"a mod");
+}
+
+#[test]
+fn a_mod_that_keeps_its_time_is_told_of_though_it_comes_just_before_the_move() {
+    let studio = long_packs();
+    let mut player = update_while(&studio, false, |disk| {
+        disk.write_unseen("main.pak", 9 * MIB, b"a mod");
+        disk.note_change_time("main.pak");
+    });
+    assert_eq!(player.tree().without("main.pak.yours-1.pieces"), studio.trees[1]);
+    assert_eq!(player.costs.replaced.len(), 1);
+}
+
+#[test]
+fn the_old_build_stays_until_all_is_fetched_that_a_mod_of_a_patchs_source_has_made_necessary() {
+    let old = Tree::of(&[("a.pak", 16 * MIB), ("shared.pak", 9 * MIB)]);
+    let level = [b"level", old.bytes("shared.pak")].concat();
+    let new = old.clone().edit("a.pak", |bytes| bytes.insert(0, 1)).file("z.pak", level);
+    let mut studio = Studio::publish(&[&old, &new], 1);
+    let mut player = Player::with(&studio, 0);
+    (player.disk.is_tight, player.disk.free) = (true, Some(60 << 20));
+    studio.titles.remove(&studio.indexes[1].full.name());
+    let (staged, mut own) = (format!(".tidecast/{:.16}/0", studio.indexes[1].build), None);
+    let meddle = &mut |disk: &mut MemoryDisk| {
+        if own.is_none() && disk.inode(&staged).is_some() {
+            disk.change("shared.pak", Change::Write(9, b"a mod")).unwrap();
+            own = Some(Tree::read_from(disk).without(".tidecast"));
+        }
+    };
+    player.try_get_while(&studio, 1, meddle).unwrap_err();
+    assert!(!player.has_journal());
+    assert_eq!(Some(player.tree().without(".tidecast")), own);
 }
 
 #[test]

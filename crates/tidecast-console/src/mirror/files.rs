@@ -49,7 +49,10 @@ impl Files {
     /// The index that a name stands for.
     pub async fn index(&self, name: &Name, is_pinned: bool) -> Result<Vec<u8>, Failure> {
         match self.branch_file(name, is_pinned).await {
-            Ok(file) => file.index.ok_or(Failure::Lasting(Error::Refused(Refusal::Withdrawn))),
+            Ok(BranchFile { name, index, branches, .. }) => {
+                lock(&self.mirror.shared).branches.insert(name, branches);
+                index.ok_or(Failure::Lasting(Error::Refused(Refusal::Withdrawn)))
+            }
             Err(failure) => Err(match self.refusal_in(&failure).await {
                 Ok(Some(Refusal::UnknownTitle)) => Failure::Passing(Setback {
                     refusal: Some(Refusal::UnknownTitle),

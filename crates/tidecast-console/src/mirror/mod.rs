@@ -18,7 +18,7 @@ use std::sync::{Arc, Mutex};
 
 use tidecast_http::header::{HeaderName, HeaderValue};
 use tidecast_http::{Authorities, Client, HeaderMap, Url};
-use tidecast_wire::mirror::MirrorKey;
+use tidecast_wire::mirror::{MirrorKey, NameMark};
 
 pub(crate) use transfer::{Wanted, fetch};
 
@@ -41,6 +41,8 @@ struct Shared {
     hashes: Option<Arc<HashList>>,
     /// When the newest branch file of each name that a key has vouched for was signed.
     newest: HashMap<Name, u64>,
+    /// What the last branch file of each name said of them.
+    branches: HashMap<Name, Vec<NameMark>>,
 }
 
 struct Access {
@@ -83,8 +85,8 @@ impl Mirror {
     /// It can name a build only if that is pinned, or with [`Self::trusting_key`] or [`Self::trusted`].
     pub fn new(url: &str) -> Result<Self, MirrorError> {
         let access = Access::new(url, &[])?.into();
-        let (authorities, client, hashes, newest) = Default::default();
-        let shared = Shared { access, authorities, client, hashes, newest };
+        let (authorities, client, hashes, newest, branches) = Default::default();
+        let shared = Shared { access, authorities, client, hashes, newest, branches };
         Ok(Self { shared: Arc::new(shared.into()), keys: Vec::new(), is_trusted: false })
     }
 
@@ -122,6 +124,12 @@ impl Mirror {
             None => Client::new(shared.authorities.clone()).map_err(invalid)?.into(),
         };
         Ok(shared.client.insert(client).clone())
+    }
+
+    /// The branches that have a build, if that has been asked for here by its own name.
+    #[doc(hidden)]
+    pub fn branches_with(&self, build: &Name) -> Vec<NameMark> {
+        lock(&self.shared).branches.get(build).cloned().unwrap_or_default()
     }
 
     /// For a launcher's other requests to its platform.

@@ -2,7 +2,10 @@
 //!
 //! Calls and fields go by name, and either side skips a field that it doesn't know. So that this
 //! stays possible, every call and answer is a struct, and a new field must have a default.
-//! `docs/internals/fleet.md` has the layouts.
+//!
+//! A command that changes things reads the committed state, with the changes that wait for the archive, and sends
+//! its edit even if that changes nothing. A call that may take access away goes to every edge at once, as do the
+//! reads before it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;

@@ -3,6 +3,10 @@
 //! A confirmed change is in most voters' copies, so the newest of any majority's has them all. The
 //! edges leave the old archive before their copies are taken, so that no later change is confirmed there.
 //! That can't be undone, so all that can fail for another reason comes first. Every step can be repeated.
+//!
+//! It first follows the marks in each place that the folder or an edge names, and writes the entries that are known
+//! to be confirmed. If a mark leads to no whole archive and no group runs, the edges may have been restored. So it
+//! then refuses, unless most voters have heard of that mark's ID.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;

@@ -35,6 +35,8 @@ pub(super) struct FluidDownlink {
     clock: Nanos,
     /// What is in the queue. It is below zero while a bucket has tokens.
     backlog: f64,
+    /// When the line would be through with its unicast, if it carried nothing else.
+    unicast_ends: f64,
     /// The share of multicast that last found the queue full.
     overflow: f64,
     /// The integral of the wait in the queue.
@@ -124,6 +126,7 @@ impl FluidDownlink {
             started: now,
             clock: now,
             backlog: -bucket,
+            unicast_ends: 0.0,
             overflow: 0.0,
             waiting: 0.0,
             loss: BurstLoss { random, is_losing: true, left: 0.0 },
@@ -170,22 +173,25 @@ impl FluidDownlink {
         }
     }
 
-    /// Returns how long a unicast packet takes to the console from now, if it gets there. A queue
-    /// that is not up to date does not drain, so the packet then adds nothing to it.
-    pub fn carry(&mut self, payload: usize, is_up_to_date: bool) -> Option<Nanos> {
-        let is_full =
-            self.backlog > self.bottleneck.buffer || self.loss.random.random_bool(self.overflow);
+    /// Returns how long a unicast packet takes to the console from `at`, if it gets there. A queue
+    /// that is not up to date does not drain, so the packet then waits only behind other unicast.
+    pub fn carry(&mut self, at: Nanos, payload: usize, is_up_to_date: bool) -> Option<Nanos> {
+        let own_queue = (self.unicast_ends - at as f64).max(-self.bottleneck.bucket);
+        let is_full = self.backlog.max(own_queue) > self.bottleneck.buffer
+            || self.loss.random.random_bool(self.overflow);
         if !self.conditions.passes_unicast || is_full {
             return None;
         }
+        let work = ip_bytes(payload) as f64 * self.nanos_per_byte();
+        self.unicast_ends = at as f64 + own_queue + work;
         if is_up_to_date {
-            self.backlog += ip_bytes(payload) as f64 * self.nanos_per_byte();
+            self.backlog += work;
         }
         if self.loss.of(1.0, &self.conditions) > self.loss.random.random() {
             return None;
         }
         self.counters.unicast_bytes += ip_bytes(payload);
-        Some(self.backlog.max(0.0) as Nanos + self.delay)
+        Some(self.backlog.max(own_queue + work).max(0.0) as Nanos + self.delay)
     }
 
     /// Tells of the multicast that has come off the line by `now`. The groups' counts also have

@@ -131,7 +131,8 @@ impl Home {
         let packet = &batch.packets[arrival.packet as usize];
         let payload = packet.len.into();
         let on_link = self.link(&mut shared.links).map_or(Some(0), |link| link.down(payload))?;
-        let arrives = arrival.moment.at + on_link + self.downlink.carry(payload, is_up_to_date)?;
+        let at = arrival.moment.at + on_link;
+        let arrives = at + self.downlink.carry(at, payload, is_up_to_date)?;
         let place = self.arriving.partition_point(|(earlier, ..)| *earlier <= arrives);
         (packet.to == self.address(&shared.fabric)).then(|| {
             self.arriving.insert(place, (arrives, Arc::clone(batch), arrival.packet));

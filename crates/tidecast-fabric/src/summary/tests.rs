@@ -66,8 +66,9 @@ fn as_fluid(topology: &Topology, multicast: u32, unicast: u32) -> Outcome {
     feeds.take_report(0, &report, 0, &mut Health::default());
     let mut outcome = [0.0; 3];
     for number in 0..SLICES * u64::from(unicast) {
-        line.advance(SECOND + number * SLICE / u64::from(unicast), &feeds.all, None);
-        outcome[1] += f64::from(line.carry(PAYLOAD, true).is_some());
+        let at = SECOND + number * SLICE / u64::from(unicast);
+        line.advance(at, &feeds.all, None);
+        outcome[1] += f64::from(line.carry(at, PAYLOAD, true).is_some());
     }
     line.advance(6 * SECOND, &feeds.all, None);
     let mut by_group = 0.0;
@@ -154,6 +155,17 @@ fn told(late: Range<u64>) -> (u32, Duration) {
 fn a_line_waits_for_tallies_that_are_late_and_not_for_a_channel_that_has_stopped() {
     assert_eq!(told(0..0), (100 * FULL / 2, Duration::ZERO));
     assert_eq!(told(120..182), (100 * FULL / 2, Duration::from_millis(1200)));
+}
+
+#[test]
+fn a_line_that_waits_for_tallies_carries_no_more_unicast_than_its_rate() {
+    let topology = Topology::simple(1, 50_000_000);
+    let mut line = FluidDownlink::new(&topology, 0, SECOND);
+    let offered = 5 * u64::from(FULL);
+    let times = (0..SLICES * offered).map(|number| SECOND + number * SLICE / offered);
+    let carried = times.filter_map(|at| line.carry(at, PAYLOAD, false)).count() as f64;
+    let as_packets = as_packets(&topology, 0, 5 * FULL)[1];
+    assert!((carried / as_packets - 1.0).abs() < 0.015, "{carried} for {as_packets}");
 }
 
 #[test]

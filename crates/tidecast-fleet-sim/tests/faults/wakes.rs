@@ -265,6 +265,60 @@ fn an_epoch_that_is_committed_late_still_waits_for_its_mark() {
     }
 }
 
+/// The leader makes an epoch in good time, but is paused until it has begun, and the clone marks that number.
+fn pause_before_a_mark(is_committed: bool) {
+    for seed in 0..10 {
+        let mut fleet = fleet_of(seed, (0..2).map(edge));
+        fleet.run_for(s(30.0));
+        let [leader, other] = fleet.roles();
+        let last = |it: &Cluster, index| it.node(index).catalogue().epochs.last().unwrap().sequence;
+        let next = last(&fleet, leader) + 2;
+        assert!(fleet.run_until(s(11.0), |it| last(it, leader) == next - 1));
+        fleet.run_for(s(9.0));
+        fleet.clone_fleet();
+        fleet.machines[leader].reaches_archive = false;
+        fleet.run_for(s(0.8));
+        if !is_committed {
+            fleet.network.cut(&[leader], &[other]);
+        }
+        fleet.run_for(s(0.5));
+        assert_eq!(last(&fleet, leader) == next, is_committed);
+        fleet.pause(leader);
+        fleet.run_for(s(16.0));
+        assert_eq!(fleet.epoch(2), next);
+        fleet.network.cuts.clear();
+        (fleet.machines[leader].reaches_archive, fleet.archive_latency) = (true, s(0.03));
+        fleet.resume(leader);
+        fleet.holds_for(5.0, |it| {
+            it.machines[..2].iter().filter_map(|m| m.lease(it.now)).all(|it| it.sequence != next)
+        });
+    }
+}
+
+#[test]
+fn an_epoch_that_was_proposed_before_a_pause_waits_for_its_mark() {
+    pause_before_a_mark(false);
+}
+
+#[test]
+fn an_epoch_that_was_committed_before_a_pause_waits_for_its_mark() {
+    pause_before_a_mark(true);
+}
+
+#[test]
+fn keys_come_as_early_and_epochs_begin_on_time_while_the_archive_hangs() {
+    let mut fleet = fleet(3);
+    fleet.run_for(s(3.0));
+    fleet.archive_latency = s(600.0);
+    fleet.holds_for(45.0, |it| {
+        it.running().all(|index| {
+            let (node, now) = (it.node(index), it.machines[index].clock(it.now));
+            let keys_end = node.catalogue().epochs.last().unwrap().end;
+            it.serves(index) && node.timing().fleet_time(now).unwrap() + s(14.4) < keys_end
+        })
+    });
+}
+
 /// A known issue. Both copies have the entry, so the archive shows no conflict.
 #[test]
 #[should_panic(expected = "it refuses the console")]

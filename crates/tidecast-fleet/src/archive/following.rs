@@ -2,6 +2,10 @@
 //!
 //! Only a move that the edge has heard of is followed. An edge that has not may have been restored, and stops.
 //! The old place may be lost along with its mark, so the edges that a seeding reaches are also told the new one.
+//!
+//! Edges look for the marks with each request. One that has been told the new place asks there first, for as long as
+//! its config names the old one. Once it has heard of a later ID, it asks first at the place that answered last, and
+//! after a restart at its config's.
 
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;

@@ -3,6 +3,9 @@
 //! It starts from the confirmed state, and each waiting edit takes away what it can. So a branch comes to have a
 //! build only if the confirmed state and every later one have it there. It keeps one that a later state lacks only
 //! if it had that one when the edit was decided, and only until it can give the build that the edit names.
+//!
+//! The entry's appendix lists the builds that a branch had when its edit was decided. So every edge agrees, and a
+//! move that was taken back before it was confirmed is never made.
 
 use std::ops::RangeInclusive;
 

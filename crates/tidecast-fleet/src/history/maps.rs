@@ -2,6 +2,9 @@
 //!
 //! Building a large map takes far longer than any other edit. So a state only collects the changes as it applies them,
 //! and judges further ones by the maps' hashes. It builds the map once, when it is settled.
+//!
+//! A difference names both maps by their hashes. A map that loses its slot returns whole, and takes away only relays'
+//! titles and rates.
 
 use std::sync::Arc;
 

@@ -1,4 +1,9 @@
 //! What a chain's last entries leave to be proposed again, when another history has taken their slots.
+//!
+//! The time of day in each `Start` tells which history is the later, and a ban wins if one lacks it. A grant undoes a
+//! ban only if its command began after that, by the edges' clocks, or without those by the last entry that it had
+//! seen. An edge that stops at a `Start` still sends its orphans to the archive's voters, as does one whose own
+//! addition was lost.
 
 use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};

@@ -1,4 +1,6 @@
 //! A branch's move, and the release times that follow from it.
+//!
+//! A branch whose build was put off after its move was set counts as coming at that later time.
 
 use tidecast_wire::catalogue::{Branch, Catalogue, HELD};
 use tidecast_wire::ids::Name;

@@ -51,7 +51,7 @@ pub struct Agreed {
     /// The time when that was proposed.
     pub era_began: FleetTime,
     pub epochs: Vec<Epoch>,
-    /// An epoch that began too soon to be marked first. No edge shows it, or a later one, until this is cleared.
+    /// The first epoch that awaits its mark. Edges hand out its keys, but begin neither it nor a later one.
     pub withheld: Option<u64>,
     /// The chain's count of expulsions as of the last epoch, and the first epoch that had that count.
     pub expulsions: (usize, u64),
@@ -60,10 +60,10 @@ pub struct Agreed {
 }
 
 impl Agreed {
-    /// The epochs that may be used.
-    pub fn open_epochs(&self) -> &[Epoch] {
+    /// The epochs that may not begin yet.
+    pub fn withheld_epochs(&self) -> &[Epoch] {
         let is_open = |epoch: &Epoch| self.withheld.is_none_or(|first| epoch.sequence < first);
-        &self.epochs[..self.epochs.partition_point(is_open)]
+        &self.epochs[self.epochs.partition_point(is_open)..]
     }
 
     /// The highest value that a quorum has reached.

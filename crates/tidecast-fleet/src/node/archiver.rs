@@ -1,4 +1,7 @@
 //! The leader's duty to write to the archive, and to watch it for signs of another group.
+//!
+//! A leader that has stood still for 1.5 s answers no read until it has read the archive and confirmed what that
+//! holds, or has waited 3 s for that.
 
 use std::time::Duration;
 
@@ -38,6 +41,9 @@ impl Node {
         archive.woke_at =
             has_just_stalled.then_some(now).or(archive.woke_at).filter(|at| Some(*at) > read_at);
         archive.rechecked_at.take_if(|_| has_just_stalled || self.leader.is_none());
+        if let Some(leader) = self.leader.as_mut().filter(|_| has_just_stalled) {
+            leader.archiver.awaited.clear();
+        }
         if self.leader.is_some()
             && self.member.as_ref().is_some_and(|member| member.applied.serves)
             && archive.woke_at.is_some()

@@ -7,6 +7,12 @@
 //!
 //! A founder's chain, its config and the archive may all be from before other edges were added. Only those edges can
 //! tell it so, and it first gives them time to call.
+//!
+//! An edge asks those that are in its history or its config, or have called it. If an invited voter is still in a
+//! group, the founder first tries a write to the archive. An edge whose writes fail neither founds nor inherits the
+//! lead.
+//!
+//! If `continue-without` leaves no voter that stays in the fleet, its `Start` lists up to nine other edges.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;

@@ -18,7 +18,7 @@ use super::archiver::CLONES_STOP_WITHIN;
 use super::host::{Host, Rule};
 use super::reads::STOPPED_AFTER;
 use super::state::Node;
-use super::state::leader::{Search, Timekeeping};
+use super::state::leader::{Archiver, Search, Timekeeping};
 use crate::clock::{Era, NOTICE_JUMP, TimedReading};
 use crate::history::entry::Body;
 
@@ -46,7 +46,7 @@ const BANS_FIRST: Duration = Duration::from_millis(400);
 const BANS_AT_MOST: Duration = Duration::from_secs(2);
 /// How long a leader waits for an edge that has told it the time once, or for any if it has a time of its own.
 const SEARCH_AT_MOST: Duration = Duration::from_secs(1);
-/// How much of an epoch may pass while it waits for its mark. Keys must go on with the archive down.
+/// How long a leader waits for an epoch's mark. Channels must go on with the archive down.
 const MARK_WAIT: Duration = Duration::from_secs(1);
 
 impl Node {
@@ -126,10 +126,8 @@ impl Node {
         }
         let (start, secret) = (end.max(time.unwrap_or(end)), Secret::new(host.random().random()));
         next.epochs.push(Epoch { sequence, start, end: start + EPOCH_LENGTH, secret });
-        // A clone may be making the same number. The first epoch waits for its mark by `serves`.
-        if last.is_some() && start < time.unwrap_or(end) + MARK_WAIT {
-            next.withheld = Some(sequence);
-        }
+        // A clone may be making the same number, and nothing says how late this will be committed.
+        next.withheld.get_or_insert(sequence);
         let expulsions = self.chain.state().expulsions();
         if next.expulsions.0 != expulsions {
             next.expulsions = (expulsions, sequence);
@@ -138,14 +136,15 @@ impl Node {
         Some(next)
     }
 
-    /// Whether an epoch that is withheld has its mark, or has waited long enough for the archive.
-    pub(super) fn may_open_epoch(&self, agreed: &Agreed, now: Time) -> bool {
-        let first = agreed.epochs.get(agreed.open_epochs().len());
-        first.zip(self.leader.as_ref()).is_some_and(|(first, leader)| {
-            leader.archiver.marked >= first.sequence
-                || self.clock.at(now) >= Some(first.start + MARK_WAIT)
-                    && now - leader.elected >= MARK_WAIT
-        })
+    /// The last withheld epoch that may now begin, since it has its mark or has waited long enough for the archive.
+    pub(super) fn last_epoch_to_open(&mut self, committed: &Agreed, now: Time) -> Option<u64> {
+        let Archiver { marked, awaited, .. } = &mut self.leader.as_mut()?.archiver;
+        let withheld = committed.withheld_epochs().iter().map(|epoch| epoch.sequence);
+        let since = |sequence| (sequence, awaited.get(&sequence).copied().unwrap_or(now));
+        *awaited = withheld.map(since).collect();
+        let may_open =
+            |(sequence, since): &(&u64, &Time)| **sequence <= *marked || now - **since >= MARK_WAIT;
+        awaited.iter().take_while(may_open).last().map(|(sequence, _)| *sequence)
     }
 
     pub(super) fn next_reservation(&self, agreed: &Agreed) -> Option<Body> {

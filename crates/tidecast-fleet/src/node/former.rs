@@ -4,6 +4,8 @@
 //! better only from the entries up to its removal, so it is given those, and nothing else.
 //!
 //! One that knows of its removal still reads the archive, so it may be the last edge to have a confirmed change.
+//!
+//! The others call a removed edge while they have no leader, or their archive is down or has gone back.
 
 use std::net::SocketAddr;
 use std::time::Duration;

@@ -63,15 +63,17 @@ impl Node {
         let body = verdicts.or_else(|| upkeep(self, host).filter(|_| is_started));
         let is_marked = self.leader.as_ref().is_some_and(|leader| leader.archiver.marked > 0);
         let serves = last.serves || is_marked || host.breaks(Rule::MarkEpochs);
-        let opens = self.may_open_epoch(&last, now);
-        let is_level = confirmed <= last.confirmed && serves == last.serves && !opens;
+        let opens = self.last_epoch_to_open(&last, now);
+        let is_level = confirmed <= last.confirmed && serves == last.serves && opens.is_none();
         if is_level && seats.is_none() && epoch.is_none() && body.is_none() {
             return false;
         }
         let mut next = epoch.unwrap_or_else(|| Agreed::clone(&last));
         next.confirmed = confirmed.max(last.confirmed);
         next.serves = serves;
-        next.withheld.take_if(|first| opens && Some(*first) == last.withheld);
+        if let Some(open) = opens {
+            next.withheld = next.epochs.iter().map(|epoch| epoch.sequence).find(|it| *it > open);
+        }
         (next.seats, next.unseated) = seats.unwrap_or((next.seats, next.unseated));
         // It is sealed once, so that any leader writes the same bytes to the archive.
         let appendix = Appendix {

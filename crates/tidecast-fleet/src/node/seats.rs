@@ -9,6 +9,11 @@
 //!
 //! No cold start is possible while the archive is down, so the group must then last. If the voters are an even number,
 //! it leaves one that is down unseated. Half of the voters are then a quorum, and that still meets a cold start's.
+//!
+//! That half elects no leader unless most voters run. No such rule is safe for an odd number.
+//!
+//! A vote goes only to an edge that has found the fleet's late entries in its archive, and whose copy would count
+//! toward seeding. A voter that is down loses its vote before one that is removed.
 
 use std::collections::BTreeSet;
 use std::time::Duration;

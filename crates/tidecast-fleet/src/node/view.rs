@@ -34,15 +34,25 @@ pub struct Timing {
     trusted_until: Time,
     current_at: Option<Time>,
     stragglers_until: FleetTime,
-    withholds_epoch: bool,
+    /// The start of the first epoch that awaits its mark.
+    withheld_from: Option<FleetTime>,
 }
 
 impl Timing {
     /// The fleet's time, while a quorum read or a quorum's clocks have lately borne it out.
+    ///
+    /// Every use of an epoch goes by this, so there is none in an epoch that awaits its mark.
     pub fn fleet_time(&self, now: Time) -> Option<FleetTime> {
         self.anchor
             .filter(|_| self.is_seasoned && now < self.trusted_until)
             .map(|anchor| anchor.at(now))
+            .filter(|time| self.withheld_from.is_none_or(|start| *time < start))
+    }
+
+    /// The same, but withholding what a later timing does too.
+    pub(crate) fn withholding_like(self, later: &Self) -> Self {
+        let withheld_from = self.withheld_from.into_iter().chain(later.withheld_from).min();
+        Self { withheld_from, ..self }
     }
 
     /// A time that has certainly been reached.
@@ -63,7 +73,7 @@ impl Timing {
     /// Whether every epoch that begins from now on is closed to the consoles that were revoked at a position.
     pub fn has_locked_out(&self, revocation: Position, now: Time) -> bool {
         let due = (revocation.last_epoch_start + CLOCK_MARGIN).max(self.stragglers_until);
-        self.is_current(now) && !self.withholds_epoch && self.fleet_time(now) >= Some(due)
+        self.is_current(now) && self.fleet_time(now) >= Some(due)
     }
 }
 
@@ -125,7 +135,7 @@ impl Node {
             trusted_until: self.clock.trusted_until(),
             current_at: member.reads.current_at,
             stragglers_until: member.applied.stragglers_until,
-            withholds_epoch: member.applied.withheld.is_some(),
+            withheld_from: member.applied.withheld_epochs().first().map(|epoch| epoch.start),
         })
     }
 

@@ -110,10 +110,13 @@ impl Driver {
     /// The catalogue goes first, so that an edge is never current with an older one.
     fn publish(&mut self) {
         let (catalogue, view) = (self.node.catalogue(), View::of(&self.node));
+        let (clocks, timing) = (&self.mesh.clocks, self.node.timing());
         if !Arc::ptr_eq(&self.catalogue.borrow(), catalogue) {
+            // Other threads must see a new epoch as withheld, and must not be current by the old catalogue.
+            clocks.set_timing(clocks.timing().withholding_like(&timing));
             self.catalogue.send_replace(catalogue.clone());
         }
-        self.mesh.clocks.set_timing(self.node.timing());
+        clocks.set_timing(timing);
         let revoked = view.committed.revoked_certificates.clone();
         let known = self.view.send_replace(view).committed.revoked_certificates;
         if !Arc::ptr_eq(&revoked, &known) {

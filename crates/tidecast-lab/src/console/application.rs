@@ -190,6 +190,7 @@ impl Sink for CheckingSink<'_> {
         if !self.checker.held().is_full() {
             return Err(io::Error::other("the download finished with blocks missing").into());
         }
+        self.checker.recorder.note(&LogEntry::HasEveryBlock);
         self.checker.disk.iter().for_each(Disk::confirm);
         Ok(())
     }

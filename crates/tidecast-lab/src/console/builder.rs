@@ -69,6 +69,10 @@ impl RecordBuilder {
         self.record.delivered_bytes = bytes;
     }
 
+    pub fn takes_turn(&mut self, due: Time, now: Time) {
+        self.monitor.iter_mut().for_each(|it| it.takes_turn(due - self.zero, now - self.zero));
+    }
+
     /// For a light console, which is not woken while bytes come.
     pub fn flowed(&mut self, span: Range<Time>) {
         let span = span.start - self.zero..span.end - self.zero;
@@ -126,6 +130,7 @@ impl RecordBuilder {
             LogEntry::BadRows(rows) => record.bad_rows += rows,
             LogEntry::WaitedToDecode(time) => self.decode_wait += time,
             LogEntry::DiskProgress | LogEntry::FromMirror => monitor.end_silence(at),
+            LogEntry::HasEveryBlock => monitor.has_every_block(at),
             LogEntry::Refused { retry_after } => monitor.refused(at, retry_after),
             LogEntry::Connected(edge) => record.connections.push((at.as_secs_f32(), edge)),
             LogEntry::Joined(join) => {
@@ -222,5 +227,20 @@ mod tests {
         assert_eq!(record.outcome, Outcome::Complete);
         let silence = record.observations.longest_silence(|_| 0.0);
         assert_eq!(silence, 21.0);
+    }
+
+    #[test]
+    fn a_read_back_is_no_wait_for_a_block_but_the_time_before_it_is() {
+        let mut builder = RecordBuilder::new(0, Time::default(), None);
+        for (second, entry) in [
+            (0, LogEntry::Started),
+            (1, LogEntry::Received(1000)),
+            (5, LogEntry::HasEveryBlock),
+            (40, LogEntry::Ended(Some(Box::default()))),
+        ] {
+            builder.add(Time(Duration::from_secs(second)), entry);
+        }
+        let seen = builder.finish(Duration::from_secs(40), false).observations;
+        assert_eq!((seen.longest_wait(|_| 0.0), seen.longest_silence(|_| 0.0)), (4.0, 39.0));
     }
 }

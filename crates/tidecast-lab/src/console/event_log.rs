@@ -45,6 +45,8 @@ pub(super) enum LogEntry {
     WaitedToDecode(Duration),
     /// Its modelled disk has got further with a decode or the read-back.
     DiskProgress,
+    /// Only its read-back is left.
+    HasEveryBlock,
     /// A packet has come from its mirror.
     FromMirror,
     Refused {

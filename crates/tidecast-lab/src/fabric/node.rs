@@ -25,6 +25,8 @@ use crate::usage::cores;
 
 /// The backbone rate that each tap is given to check.
 const BPS_PER_TAP: u64 = 2_000_000_000;
+/// A check can wait and a console's key can't, so taps give way to edges, whose shards are at 5.
+const TAP_NICENESS: i32 = 10;
 
 pub(crate) fn main(file: &Path) -> Result<(), Error> {
     let setup: NodeSetup =
@@ -48,12 +50,16 @@ pub(crate) fn main(file: &Path) -> Result<(), Error> {
         node.use_stubs(Box::new(PacketStubs::new(published, setup.key_logs.clone())));
     }
     let (mut node, forgeries) = (Arc::new(node), Arc::new(Forgeries::default()));
+    // A forgery is of use only if it keeps up with its channel.
+    let forges = scenario.events.iter().any(|event| matches!(event.action, Action::Forge { .. }));
     let start_tap = |tap: Tap| {
         let (mut check, node) = (checker.tap(), Arc::downgrade(&node));
-        let mut forger = Forger::new(setup.key_logs.clone(), forgeries.clone());
-        thread::spawn(move || {
+        let mut forger = forges.then(|| Forger::new(setup.key_logs.clone(), forgeries.clone()));
+        thread::Builder::new().name("lab-checker".into()).spawn(move || {
+            let _only_a_courtesy = rustix::process::nice(if forges { 0 } else { TAP_NICENESS });
             tap.run(|packet| {
                 check.packet(packet.source, packet.group, packet.at, packet.bytes);
+                let Some(forger) = &mut forger else { return };
                 forger.follow(packet.bytes, |link, forged| {
                     if let Some(node) = node.upgrade() {
                         node.inject(link, *packet.source.ip(), packet.group, forged);
@@ -62,7 +68,8 @@ pub(crate) fn main(file: &Path) -> Result<(), Error> {
             })
         })
     };
-    let taps: Vec<_> = taps.into_iter().map(start_tap).collect();
+    let taps: io::Result<Vec<_>> = taps.into_iter().map(start_tap).collect();
+    let taps = taps.to("start the checker's threads")?;
 
     crate::mirror::start(&scenario, node.fabric(), setup.host).to("start the mirror")?;
     let crowd = SummaryCrowd::new(

@@ -9,6 +9,7 @@ mod sources;
 #[cfg(test)]
 mod sources_tests;
 
+pub(crate) use self::pace::RelayedLine;
 pub(crate) use fetches::Fetches;
 pub use ledger::Holdings;
 pub(crate) use ledger::{Ledger, Need};

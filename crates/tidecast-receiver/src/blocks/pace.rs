@@ -19,6 +19,20 @@ const BETTER: f64 = 1.5;
 /// second towards the slowest line on sale.
 const DRIFT: (f64, f64) = (0.98, 1.003);
 
+/// A relay that sends under this share of what is allowed is held back by the line. Headers take 5%.
+const UNHELD: f64 = 0.85;
+/// Rates count toward the line from this step on, when the relay's slow start is out of the span.
+const SETTLED_STEP: usize = STEPS + 2;
+
+/// What relays have shown of the console's line.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct RelayedLine {
+    /// The most that they have brought in a span of steps.
+    pub best_bps: f64,
+    /// Whether one has ever sent less than it might have.
+    pub is_found: bool,
+}
+
 #[derive(Debug, PartialEq)]
 pub(super) enum Verdict {
     Fine,
@@ -37,6 +51,9 @@ pub(super) struct Pace {
     lost: f64,
     /// Each step's start, its bytes, and the least rate that was allowed in it. The last is under way.
     steps: VecDeque<(Time, usize, f64)>,
+    /// How many have ended since the last restart.
+    ended: usize,
+    pub line: RelayedLine,
 }
 
 impl Pace {
@@ -47,11 +64,13 @@ impl Pace {
             left_bps: None,
             lost: 0.0,
             steps: VecDeque::new(),
+            ended: 0,
+            line: RelayedLine::default(),
         }
     }
 
     pub fn restart(&mut self, now: Time) {
-        self.lost = 0.0;
+        (self.lost, self.ended) = (0.0, 0);
         self.steps.clear();
         self.steps.push_back((now, 0, f64::MAX));
     }
@@ -100,6 +119,7 @@ impl Pace {
             self.lost += seconds * (1.0 - share);
         }
         self.steps.push_back((now, 0, f64::MAX));
+        self.ended += 1;
         if self.steps.len() <= STEPS {
             return None;
         }
@@ -107,6 +127,11 @@ impl Pace {
         let allowed_bps = self.steps.iter().map(|step| step.2).fold(f64::MAX, f64::min);
         let (since, ..) = self.steps.pop_front()?;
         let rate_bps = 8.0 * bytes as f64 / (now - since).as_secs_f64();
+        if is_relay && self.ended >= SETTLED_STEP {
+            self.line.best_bps = self.line.best_bps.max(rate_bps);
+            let is_usual = rate_bps >= UNHELD * self.line.best_bps;
+            self.line.is_found |= is_usual && rate_bps < UNHELD * allowed_bps;
+        }
         let is_below = |bps: f64| is_relay && rate_bps < SLOW * bps.min(allowed_bps);
         let is_poor = is_below(poor_bps);
         let is_no_better =

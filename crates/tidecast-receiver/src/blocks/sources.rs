@@ -28,7 +28,7 @@ use tidecast_wire::time::Time;
 use self::preference::Preference;
 use self::rest::Rest;
 use super::assembly::Assembly;
-use super::pace::{Pace, Verdict};
+use super::pace::{Pace, RelayedLine, Verdict};
 use super::slow_line::SlowLine;
 use crate::outbox::Outbox;
 use crate::tuning::MEMORY;
@@ -181,6 +181,11 @@ impl Sources {
     /// Whether that relay has accepted the console.
     pub fn is_accepted(&self) -> bool {
         self.visit.as_ref().is_some_and(|visit| visit.is_accepted)
+    }
+
+    /// What relays have shown of the line, while one has the orders.
+    pub fn relayed_line(&self) -> Option<RelayedLine> {
+        matches!(self.chosen, Some(Source::Relay(_))).then_some(self.pace.line)
     }
 
     /// The next request for the connection of a dial.

@@ -295,7 +295,7 @@ impl Connections {
         self.line_delay = download.line().map_or(Duration::ZERO, handshake_delay);
         let pressed = download.is_pressed(now);
         let is_served = download.is_served_by_channels(now);
-        self.retries.is_served = is_served;
+        (self.retries.is_served, self.retries.is_relayed) = (is_served, download.is_relayed(now));
         let is_feeding = download.is_feeding_consoles();
         if is_feeding
             && self.retries.unanswered_since().is_none()
@@ -365,7 +365,9 @@ impl Connections {
         self.dialer.is_path_full =
             download.is_path_full() || self.current.as_ref().is_some_and(|it| it.is_queued(now));
         self.dialer.silence = now - download.last_news();
-        let is_late = !held && unanswered_since.is_some_and(|since| now - since >= SHORT_PATIENCE);
+        // An edge that holds it off may shed its join again and again.
+        let is_late = (!held || download.awaits_join())
+            && unanswered_since.is_some_and(|since| now - since >= SHORT_PATIENCE);
         let own_edge = match need {
             Some(_) => OwnEdge::IsLost,
             None if is_late => OwnEdge::IsLate,

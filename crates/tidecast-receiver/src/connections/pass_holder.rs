@@ -2,7 +2,8 @@
 //!
 //! A whole crowd may lack a key at once, perhaps because the fleet has none. So while its keys or
 //! tickets last, a console goes round the fleet only once for the next, at gaps that fill the time
-//! that it has left. After that it asks about every 2 s, however many things it lacks and however
+//! that it has left. It does that much only if no edge is heard, since a large fleet that is merely
+//! busy would get a try for each of its edges. After that it asks about every 2 s, however many things it lacks and however
 //! many edges there are, and ever less often while edges that can serve turn its pass down.
 
 mod lane;
@@ -32,6 +33,11 @@ const LAST_LEAD: Duration = Duration::from_millis(500);
 const TICKETS_LATE: Range<Duration> = Duration::from_millis(1200)..Duration::from_millis(2200);
 /// In a small fleet it tries this often all the same, in case datagrams are lost.
 const FEWEST_TRIES: usize = 5;
+/// While any edge is heard, it tries no more often than this in a fleet of any size. Each is then answered or dropped
+/// before the next goes. If none is heard, only the second number keep to that pace, and the other edges share the rest.
+const CALM_TRIES: (u32, u32) = (8, 3);
+/// An edge counts as heard for this long, which outlasts a rest in its queue.
+const HEARD: Duration = Duration::from_secs(35);
 /// The gap between tries once there is nothing left to save. It doubles for so many that are turned down, so many times.
 const SLOW_GAP: Range<Duration> = Duration::from_millis(1600)..Duration::from_millis(2400);
 const BACK_OFF: (u32, u32) = (4, 3);
@@ -101,9 +107,12 @@ pub(super) struct PassHolder {
     tried: [(Time, Time); 3],
     /// Requests in a row that an edge which can serve has answered as probes.
     turned_down: u32,
-    /// Answers in a row that have brought no blocks.
+    /// Requests for news in a row that have brought no blocks. Keys and tickets may come in the same second, and
+    /// say nothing of how long its trouble will last.
     fruitless: u32,
     lost_since: Option<Time>,
+    /// Until when the fleet is known to have an edge that can serve, so that silence is put down to its load.
+    heard_until: Time,
     has_news: bool,
     /// Since when its circuit breaker has waited to hear whether an edge still gets through.
     pinged: Option<Time>,
@@ -136,6 +145,7 @@ impl PassHolder {
             turned_down: 0,
             fruitless: 0,
             lost_since: None,
+            heard_until: Time::default(),
             has_news: false,
             pinged: None,
             keys_end: Time::default(),
@@ -184,14 +194,15 @@ impl PassHolder {
             open.find_map(|(at, it)| Some((at, it.reply.open(datagram)?)))?;
         let asked = self.outstanding.remove(at).expect("it has just been found");
         let (edge, is_join) = (asked.edge, asked.errand == Errand::Join);
-        self.turned_down = 0;
+        (self.turned_down, self.heard_until) = (0, now + HEARD);
         let is_visit = !matches!(asked.errand, Errand::Hashes(..) | Errand::Token(_));
         self.lane_of(&asked.errand).answered(edge);
         if is_visit {
             let before = self.host.replace((edge, now)).map(|(host, _)| host);
             self.left.retain(|left| *left != edge);
             self.left.extend(before.filter(|host| *host != edge));
-            (self.fruitless, self.pinged) = (self.fruitless + 1, None);
+            self.fruitless += u32::from(asked.errand == Errand::News);
+            self.pinged = None;
         }
         let answer = Answer { asked: asked.sent, token: asked.token, fleet_now, messages, is_join };
         self.answers.push((asked, answer));
@@ -200,7 +211,7 @@ impl PassHolder {
 
     /// An edge that can serve has answered as it would a probe.
     pub fn hear_probe_answer(&mut self, now: Time, from: SocketAddr, ends_outage: bool) {
-        self.round.live = Some(from);
+        (self.round.live, self.heard_until) = (Some(from), now + HEARD);
         self.turned_down += u32::from(self.visits.note_probe_answer(from));
         if ends_outage && now < self.keys_end {
             // The crowd has just sent its probes. Half of the time is kept for more tries.
@@ -246,6 +257,11 @@ impl PassHolder {
     ) -> Vec<(SocketAddr, Vec<u8>)> {
         self.due = None;
         self.held.take_if(|held| now - held.since > PASS_LIFE);
+        self.heard_until = match own_edge {
+            OwnEdge::Serves => now,
+            OwnEdge::IsBusy => self.heard_until.max(now + STALL),
+            OwnEdge::IsLate | OwnEdge::IsLost => self.heard_until,
+        };
         let is_lost = own_edge == OwnEdge::IsLost;
         self.lost_since = is_lost.then(|| self.lost_since.unwrap_or(now));
         let Some(token) = self.held.as_ref().map(|held| held.token) else {
@@ -304,14 +320,14 @@ impl PassHolder {
             self.visits.sent(now, edge);
             return Some((edge, Errand::NextKey(has)));
         }
-        let tries = dialer.edges().len().max(FEWEST_TRIES) as u32;
+        let edges = dialer.edges().len() as u32;
         let slow_gap = self.slow_gap();
         let mut next: Option<(Need, Errand, Duration, bool)> = None;
         let wanted = self.wanted(own_edge, lacks, dialer);
         for (need, errand, span) in wanted {
             let (last, not_before) = self.tried[need as usize];
             let is_urgent = now < span.end;
-            let gap = if is_urgent { self.urgent_span(need, &span) / tries } else { slow_gap };
+            let gap = if is_urgent { self.urgent_gap(now, (need, &span), edges) } else { slow_gap };
             let due = span.start.max(not_before).max(self.visits.free_at(gap));
             // Of those that are due, the one that was asked for longest ago goes. Any other brings the news too.
             let tried = self.tried;
@@ -321,7 +337,9 @@ impl PassHolder {
             }
         }
         let (need, errand, gap, is_urgent) = next?;
-        let edge = self.round.edge_for(now, &self.visits, is_urgent, dialer)?;
+        // If it won't get round the fleet, it must try any edge that it knows to run.
+        let goes_round = is_urgent && (edges <= CALM_TRIES.0 || now >= self.heard_until);
+        let edge = self.round.edge_for(now, &self.visits, goes_round, dialer)?;
         let again = match need {
             Need::News => PIECE_GAP.0 * 2,
             Need::Keys | Need::Tickets => gap.min(slow_gap),
@@ -373,6 +391,17 @@ impl PassHolder {
         let end = lacks.count_by.unwrap_or_default();
         wanted.extend(news.map(|start| (Need::News, Errand::News, start..end)));
         wanted
+    }
+
+    /// The time between two tries while there are blocks to save.
+    fn urgent_gap(&self, now: Time, (need, span): (Need, &Range<Time>), edges: u32) -> Duration {
+        let ((most, first), time) = (CALM_TRIES, self.urgent_span(need, span));
+        let calm_gap = time / edges.clamp(FEWEST_TRIES as u32, most);
+        if edges <= most || now < self.heard_until.max(span.start + first * calm_gap) {
+            calm_gap
+        } else {
+            (time - first * calm_gap) / (edges - first)
+        }
     }
 
     /// The time in which it goes once round the fleet.

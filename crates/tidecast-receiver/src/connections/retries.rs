@@ -54,6 +54,8 @@ pub struct Retries {
     is_untried: bool,
     /// Whether channels are bringing blocks. They would show any loss, and leave the console time.
     pub is_served: bool,
+    /// Whether a relay is. Its ticket leaves the console time too, and its pass is a second way to the next.
+    pub is_relayed: bool,
     rng: SmallRng,
 }
 
@@ -79,6 +81,7 @@ impl Retries {
             loss: Default::default(),
             is_untried: true,
             is_served: false,
+            is_relayed: false,
             rng: SmallRng::seed_from_u64(seed),
         }
     }
@@ -195,7 +198,7 @@ impl Retries {
             }
             if std::mem::replace(&mut unanswered.has_sent, true) {
                 unanswered.next = now + PATIENCE.mul_f32(jitter);
-            } else if self.is_served {
+            } else if self.is_served || self.is_relayed {
                 // An edge that is merely late would get a whole crowd's repeats, and stay late.
                 unanswered.next = now + PATIENCE.mul_f32(jitter) / 4;
             }
@@ -215,6 +218,7 @@ impl Retries {
             return NEWCOMER_HURRIES.contains(&(now - start));
         }
         let is_unknown = packets == 0 || (self.is_untried && !self.is_served);
+        let is_unknown = is_unknown && !self.is_relayed;
         (peak >= DOUBTFUL_LOSS || is_unknown || now < self.reached_until)
             && now >= self.blamed_until.max(self.held_until)
     }
@@ -271,6 +275,18 @@ mod tests {
             let repeats = [(1, true), (1, false), (300, true)].map(|line| repeats(packets, line));
             assert_eq!(repeats, [false, true, true], "after {packets} packets");
         }
+    }
+
+    #[test]
+    fn nor_does_a_home_on_a_relay_though_no_channel_has_shown_its_line_to_be_clean() {
+        let repeats = |is_relayed| {
+            let mut retries =
+                Retries { is_relayed, new_since: None, ..Retries::new(Time::default(), 1) };
+            retries.await_answer(Time::default());
+            retries.sent(Time::default());
+            retries.blocked_until(Time(Duration::from_millis(300))).is_none()
+        };
+        assert_eq!([true, false].map(repeats), [false, true]);
     }
 
     #[test]

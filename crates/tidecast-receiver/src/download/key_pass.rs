@@ -73,6 +73,12 @@ impl DownloadState {
         })
     }
 
+    /// Whether it has asked its edge for a channel whose keys it lacks.
+    pub(crate) fn awaits_join(&self) -> bool {
+        let membership = self.transfer.as_ref().map(|transfer| &transfer.membership);
+        membership.is_some_and(|it| it.index().is_some() && it.granted().is_none())
+    }
+
     /// Whether it has something to report that can't wait for its next keys or tickets.
     pub(crate) fn has_news(&mut self, now: Time) -> bool {
         let transfer = self.transfer.as_ref().filter(|_| !self.finished);

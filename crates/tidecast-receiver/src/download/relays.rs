@@ -12,6 +12,11 @@ impl DownloadState {
         self.transfer.as_mut().map(|transfer| &mut transfer.fetches.sources)
     }
 
+    /// Whether a relay is bringing it blocks.
+    pub(crate) fn is_relayed(&self, now: Time) -> bool {
+        self.transfer.as_ref().is_some_and(|transfer| transfer.is_relayed(now))
+    }
+
     /// Takes in a message on the connection of one dial, or why that has ended.
     pub(crate) fn hear_relay(
         &mut self,

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use tidecast_wire::catalogue::MAX_LAYERS;
-use tidecast_wire::crowding::{LEAST_QUEUE_MS, SLOT, Sample, Sampling, slot_at};
+use tidecast_wire::crowding::{LATEST_SLOTS, LEAST_QUEUE_MS, SLOT, Sample, Sampling, slot_at};
 use tidecast_wire::ids::{ChannelIndex, LayerIndex};
 use tidecast_wire::layer_set::LayerSet;
 
@@ -21,8 +21,14 @@ const LONGEST_QUEUE: f64 = 4.0;
 const HEAVY: (f64, f64) = (2.0, 0.04);
 /// A join that overfills its own line does so within this many slots.
 const STEADY_SLOTS: u64 = 5;
+/// One that is taken back overfills it for this many, if leaves are slow.
+const PROBE_SLOTS: u64 = 15;
+/// Homes that start together all overfill their own lines within so many slots, which would pass for a link's loss.
+const START_SLOTS: u64 = 25;
 /// Trouble is kept for so many slots, as a turn may come only after several.
 const KEPT: u64 = 4;
+/// A report has so many samples at most: each loss's first, and one in so many slots while that lasts.
+const LOSSES: (usize, u64) = (3, 16);
 
 /// A sample that shows trouble, and how many slots in a row have shown it.
 #[derive(Clone)]
@@ -48,8 +54,14 @@ pub(crate) struct Sampler {
     base: Option<(f64, Duration)>,
     /// The slot that was over last, with its queue.
     last: (u64, f64),
+    /// The latest slot in which a layer was joined that has been left since.
+    probed: Option<u64>,
+    /// The first slot that it sampled.
+    first_slot: Option<u64>,
     /// Oldest first.
     pub troubles: VecDeque<Trouble>,
+    /// Some that lost packets, for its next report. Oldest first.
+    pub losses: VecDeque<Sample>,
 }
 
 struct OpenSlot {
@@ -122,7 +134,9 @@ impl Sampler {
     }
 
     pub(super) fn leave(&mut self, layer: LayerIndex) {
-        self.layers[usize::from(layer)] = None;
+        if let Some((_, first)) = self.layers[usize::from(layer)].take() {
+            self.probed = self.probed.max(Some(first));
+        }
     }
 
     /// Starts afresh, as the packets now come from another sender or by another path.
@@ -132,7 +146,7 @@ impl Sampler {
 
     pub fn switch(&mut self, is_on: bool) {
         if std::mem::replace(&mut self.is_on, is_on) != is_on {
-            (self.layers, self.open, self.troubles) = Default::default();
+            (self.layers, self.open, self.troubles, self.losses) = Default::default();
         }
     }
 
@@ -149,6 +163,8 @@ impl Sampler {
         let (slot, lateness) = (over.slot, over.lateness.1);
         let base = self.base.map_or(lateness, |(base, _)| base);
         self.troubles.retain(|it| it.sample.slot + KEPT > slot);
+        let first_slot = *self.first_slot.get_or_insert(slot);
+        self.losses.retain(|it| it.slot + LATEST_SLOTS > slot);
         let queue = (lateness - base).max(0.0);
         let before = std::mem::replace(&mut self.last, (slot, queue));
         let growth = if before.0 + 1 == slot { queue - before.1 } else { 0.0 };
@@ -159,6 +175,7 @@ impl Sampler {
             missed: Vec::new(),
             queue_ms: (1e3 * queue) as u16,
             growth_ms: (1e3 * growth) as i16,
+            is_late: false,
         };
         let (mut sampled, mut lost) = (0, 0);
         for (index, layer) in (0..).zip(self.layers) {
@@ -177,7 +194,14 @@ impl Sampler {
         let slots = earlier.map_or(1, |it| it.slots.saturating_add(1));
         let lossy_slots = earlier.map_or(0, |it| it.lossy_slots).saturating_add(1);
         let lossy_slots = if lost > 0 { lossy_slots } else { 0 };
-        let is_steady = self.layers.iter().flatten().all(|(_, first)| first + STEADY_SLOTS < slot);
+        let is_steady = self.layers.iter().flatten().all(|(_, first)| first + STEADY_SLOTS < slot)
+            && self.probed.is_none_or(|first| first + PROBE_SLOTS < slot);
+        let is_common_slot = lossy_slots == 1 || lossy_slots > 0 && slot.is_multiple_of(LOSSES.1);
+        let is_starting = slot < first_slot + START_SLOTS;
+        if is_common_slot && !is_starting {
+            self.losses.drain(..(self.losses.len() + 1).saturating_sub(LOSSES.0));
+            self.losses.push_back(sample.clone());
+        }
         self.troubles.push_back(Trouble { sample, slots, lossy_slots, is_steady });
     }
 }

@@ -155,6 +155,14 @@ impl<'a> Window<'a> {
         (points().map(|(x, y)| (x - middle) * y).sum::<f64>() / spread.max(1e-6)).clamp(-1.0, 1.0)
     }
 
+    /// The least and the most [growth](Self::growth) in any of its parts of about this length.
+    pub fn growth_range(&self, span: Duration) -> (f64, f64) {
+        let parts = self.length().unwrap_or_default().div_duration_f64(span).max(1.0);
+        let parts = self.samples.chunks_exact(((self.len() as f64 / parts) as usize).max(3));
+        let growths = parts.map(|samples| Self::new(samples, self.base).growth());
+        growths.fold((0.0, 0.0), |(least, most), it| (it.min(least), it.max(most)))
+    }
+
     pub fn packets(&self) -> f64 {
         self.samples.iter().map(|sample| f64::from(sample.sent)).sum()
     }

@@ -45,6 +45,8 @@ pub(crate) struct Routes {
     looked: Time,
     /// From when unicast has had the line to itself, and has not brought enough.
     unicast_due: Time,
+    /// Until when something but the home may be what holds the layers back.
+    unicast_put_off: Time,
     rng: StdRng,
 }
 
@@ -60,6 +62,7 @@ impl Routes {
             worked: Time::default(),
             looked: Time::default(),
             unicast_due: Time::default(),
+            unicast_put_off: Time::default(),
             rng: StdRng::seed_from_u64(seed),
         }
     }

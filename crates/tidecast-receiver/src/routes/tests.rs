@@ -35,6 +35,9 @@ struct Home {
     queue: Duration,
     is_lower_effort: bool,
     is_crowded: bool,
+    /// The rate of the layers that it holds, and whether its links have room for unicast.
+    flowing_bps: f64,
+    spare_unicast: bool,
     /// Whether each repeater ignores leaves, the groups that it sends, and the messages that it got.
     ignores_leaves: [bool; 2],
     groups: [BTreeSet<IpAddr>; 2],
@@ -68,6 +71,8 @@ impl Home {
             queue: Duration::ZERO,
             is_lower_effort: false,
             is_crowded: false,
+            flowing_bps: 1e6,
+            spare_unicast: true,
             ignores_leaves: [false; 2],
             groups: Default::default(),
             messages: [0; 2],
@@ -108,7 +113,7 @@ impl Home {
             measured_bps: 0.0,
             is_joining: false,
             is_doubled: false,
-            flowing_bps: 1e6,
+            flowing_bps: self.flowing_bps,
             queue: self.queue,
             lines_bps: (25e6, 1e9),
             bits: self.bits,
@@ -116,7 +121,7 @@ impl Home {
             poor_bps: 17e6,
             most_bps: 1e9,
             clears_in: Duration::ZERO,
-            spare_unicast: true,
+            spare_unicast: self.spare_unicast,
             is_lower_effort: self.is_lower_effort,
             is_crowded: self.is_crowded,
             has_wanted_blocks: false,
@@ -256,6 +261,15 @@ fn a_trickle_in_a_lower_effort_class_is_tried_against_unicast_unless_the_link_is
     assert_eq!(Home { is_crowded: true, ..home() }.run(60), []);
     let mut home = home();
     assert_eq!((home.run(4), home.run(3)[0]), (vec![], Route::Unicast));
+}
+
+#[test]
+fn choked_layers_are_left_as_soon_as_their_link_has_room_for_unicast() {
+    let mut home =
+        Home { queue: 5 * STEP, flowing_bps: 16e6, spare_unicast: false, ..Home::new([6, 0, 0]) };
+    assert_eq!(home.run(10), []);
+    home.spare_unicast = true;
+    assert_eq!(home.run(1).first(), Some(&Route::Unicast));
 }
 
 #[test]

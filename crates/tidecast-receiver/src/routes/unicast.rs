@@ -88,12 +88,19 @@ impl Routes {
             || bps >= FULL * reception.most_bps
         {
             self.put_off_unicast(now);
+        } else if self.is_choked(reception) {
+            // Nothing else holds the layers back now, so there is no need to wait and see.
+            self.unicast_put_off = now;
         }
     }
 
     fn put_off_unicast(&mut self, now: Time) {
-        let unicast = self.other(Route::Unicast);
-        unicast.next_trial = unicast.next_trial.max(now + RETRY);
+        self.unicast_put_off = now + RETRY;
+    }
+
+    /// Whether layers have never lately brought what the slowest line would, behind a link that drops this share.
+    pub fn is_starved(&self, slowest_line_bps: f64, link_loss: f64) -> bool {
+        self.best.0 > 0.0 && self.best.0 < STARVED * (1.0 - link_loss) * slowest_line_bps
     }
 
     /// On layers: says if they are to be left, for a trial of unicast or after one of their own.
@@ -147,7 +154,7 @@ impl Routes {
         share * reception.needed_bits > TRIAL.as_secs_f64() * best_bps
             && self.may_lose_to_unicast(reception)
             && self.incumbent.is_none()
-            && reception.now >= next_trial
+            && reception.now >= next_trial.max(self.unicast_put_off)
             && !self.awaits_named_repeater(reception)
     }
 

@@ -11,6 +11,7 @@ use tidecast_wire::time::Time;
 
 use super::Transfer;
 use crate::account::Standing;
+use crate::blocks::RelayedLine;
 use crate::event::{Event, PathEstimate, Progress, TimeSpent};
 use crate::membership::Channel;
 use crate::outbox::Outbox;
@@ -57,6 +58,7 @@ impl Transfer {
         let missing = (self.ledger.needed_rows() * ROW_BYTES as u64) >> self.layout.block_log2();
         let heard_until = self.membership.read_delay.heard_until(now);
         let (line_bps, is_last) = (self.rate.line_bps().unwrap_or(0.0), self.ledger.is_complete());
+        let line_bps = line_bps.max(self.relayed_line().best_bps);
         Measurements {
             cause: self.account.slowness(line_bps.max(self.lines.0)).filter(|_| is_last),
             elapsed_ms: (now - self.started).as_millis() as u64,
@@ -88,9 +90,14 @@ impl Transfer {
         let is_on = self.membership.granted().is_some_and(|it| it.joined_bps() > 0.0);
         PathReport {
             held: if is_on { self.rate.layers() } else { LayerSet::NONE },
-            has_found_line: self.rate.has_found_line(),
+            has_found_line: self.rate.has_found_line() || self.relayed_line().is_found,
             is_sampling: is_on && self.status.advice.is_witness,
         }
+    }
+
+    /// What a relay has shown of its line, if that brings it all. Its edge shares links by lines.
+    pub fn relayed_line(&self) -> RelayedLine {
+        self.fetches.sources.relayed_line().filter(|_| self.is_by_unicast).unwrap_or_default()
     }
 
     pub fn joined_bps(&self) -> f64 {

@@ -90,15 +90,18 @@ impl Transfer {
         }
     }
 
+    /// The time up to which a lack of packets counts as a silence.
+    pub(super) fn silent_until(&self, now: Time) -> Time {
+        let heard_until = self.membership.read_delay.heard_until(now);
+        // No packet can be waiting behind others yet, and a needless try of another route costs little.
+        if self.account.channel_packets == 0 { now - SAMPLE.0 } else { heard_until }
+    }
+
     fn reception(&self, now: Time, menu: Menu) -> Option<Reception> {
         let takes_layers = self.routes.takes_layers();
         let channel =
             self.membership.granted().filter(|it| it.joined_bps() > 0.0 || !takes_layers)?;
-        let heard_until = match self.account.channel_packets {
-            // No packet can be waiting behind others yet, and a needless probe costs little.
-            0 => now - SAMPLE.0,
-            _ => self.membership.read_delay.heard_until(now),
-        };
+        let heard_until = self.silent_until(now);
         let (packet_bits, joined_bps) = (self.layout.packet_bits(), channel.joined_bps());
         let usual_gap = Duration::from_secs_f64(3.0 * packet_bits as f64 / joined_bps.max(1.0));
         // Blocks count as the channel packets that would have brought as much.
@@ -113,10 +116,9 @@ impl Transfer {
         let is_doubled = self.account.latest.is_doubled();
         let line_bps = if has_room || is_doubled { most_bps } else { self.lines.0.min(most_bps) };
         // A link that drops little is not why layers bring a fraction of any line.
-        let is_starved =
-            self.rate.line_bps().is_some_and(|bps| bps < (1.0 - CAP_TEST) * self.lines.0);
-        let may_be_link =
-            self.links.is_full() && !(is_starved && self.links.part.loss < HEAVY_LOSS / 2.0);
+        let link_loss = self.links.part.loss;
+        let is_starved = link_loss < HEAVY_LOSS && self.routes.is_starved(self.lines.0, link_loss);
+        let may_be_link = self.links.is_full() && !is_starved;
         Some(Reception {
             now,
             clock: self.route_clock(now),

@@ -209,6 +209,7 @@ impl Transfer {
         outbox: &mut Outbox,
     ) {
         let heard_until = self.membership.read_delay.heard_until(now);
+        let silent_until = self.silent_until(now);
         let is_clear = now >= self.route_clear_at
             && self.membership.released_at.is_none_or(|at| now - at >= self.known_leave_delay());
         let Some(channel) = self.membership.granted_mut().filter(|_| is_clear) else { return };
@@ -228,7 +229,7 @@ impl Transfer {
             gateway: &mut self.gateway,
             settled: channel.settled(|layer| held.contains(layer)),
             missing_bytes: self.layout.length().saturating_sub(self.ledger.received_bytes()),
-            silence: channel.time_unmeasured(heard_until),
+            silence: channel.time_unmeasured(silent_until),
             unicast_bytes: self.account.unicast_bytes,
             spare_unicast: self.status.allows_bulk_unicast(),
             are_groups_stuck,

@@ -24,19 +24,24 @@ use crate::scenario::{LinkCopy, Scenario};
 /// `edges.peak_cores` is an average over this many seconds.
 const CORES_WINDOW_S: usize = 10;
 
-/// Declares a table of `report.json`. Its fields are specified once, in docs/internals/lab-results.md.
+/// Declares a table of `report.json`. Its comment says what the fields' names leave open.
 macro_rules! tables {
     ($($(#[$doc:meta])* $name:ident { $($field:ident: $kind:ty),* $(,)? })*) => {$(
         $(#[$doc])*
         #[derive(Clone, Debug, PartialEq, Serialize)]
         pub struct $name {
-            $(#[doc = concat!("`", stringify!($field), "` in docs/internals/lab-results.md.")] pub $field: $kind,)*
+            $(#[doc = concat!("`", stringify!($field), "`, as its table describes it.")] pub $field: $kind,)*
         }
     )*};
 }
 
 tables! {
-    /// Every number that `[expect]` can bound.
+    /// Every number that `[expect]` can bound. `duration_s` runs from time 0, and `delivered_bytes` are the verified
+    /// bytes that applications were handed. `unicast_share` is unicast over delivered bytes, in the crowds with
+    /// `multicast = true` and no `multicast_rate` or `basic_rate`, and `unicast_share_all` in all of them.
+    /// `edge_unicast_share` is the unicast that left the edges after time 0, to consoles and relays, over all
+    /// delivered bytes. `offload` is those bytes over all that went down the backbone. `healthy_hosts` are the hosts
+    /// of consoles that were not starved.
     Figures {
         duration_s: f64,
         consoles: Consoles,
@@ -62,7 +67,11 @@ tables! {
         calibration: Calibration,
         breakdown: Breakdown,
     }
-    /// All consoles.
+    /// All consoles. The counts and CPU are sums, and `cpu_s_per_gb` is for each gigabyte delivered. `longest_wait_s`
+    /// and `peak_private_bytes` are the largest of any console, and `peak_at_once` is the most that were downloading
+    /// at one time. A console sent `upstream_pps` packets a second while it downloaded, and `waiting_pps` before the
+    /// release. `start_delay_s` is the delay to the first block, and `finish_s` the time of the verified copy. In
+    /// both, 1e9 stands for never.
     Consoles {
         total: u64, complete: u64, refused: u64, revoked: u64, killed: u64, unfinished: u64,
         refusals: u64, longest_wait_s: f64, peak_private_bytes: u64, cpu_s: f64, cpu_s_per_gb: f64,
@@ -71,57 +80,69 @@ tables! {
     }
     /// Nearest-rank percentiles, over consoles not revoked or killed for good.
     Percentiles { p50: f64, p99: f64, max: f64 }
-    /// One crowd.
+    /// One crowd. `bound` has its consoles' fluid bounds, and `p99_over_bound` is its p99 stretch over theirs.
+    /// `queue_delay_s` and `rival_share` are medians over its homes, and `unheard_s` is the worst.
+    /// `membership_changes_per_s` are one console's joins and leaves.
     Crowd {
         stretch: Percentiles, total: u64, complete: u64, refusals: u64, unicast_share: f64,
         longest_wait_s: f64, queue_delay_s: f64, rival_share: f64, membership_changes_per_s: f64,
         game: Games, video: Videos, unheard_s: f64, recovery: Recoveries, bound: Percentiles,
         p99_over_bound: f64,
     }
-    /// The consoles that were downloading through some event.
+    /// The consoles that were downloading through some event, with percentiles of their rows' two times.
     Recoveries { consoles: u64, back_s: Percentiles, lost_s: Percentiles }
-    /// One link, over all of its copies.
+    /// One link, summed over all of its copies. The peaks are the busiest second of its busiest copy, and the first
+    /// two are downstream. `neighbours_keep` is what its neighbours got, over what they get in a model of the same
+    /// downloads by Cubic. With `lower_effort`, it is over what they get alone.
     Link {
         multicast_bytes: u64, unicast_bytes: u64, upstream_bytes: u64, queue_drops: u64,
         peak_bps: u64, peak_multicast_bps: u64, peak_upstream_pps: u64, neighbours_keep: f64,
         copies: BTreeMap<u32, CopyOfLink>,
     }
-    /// One copy of a link, and all the consoles below it.
+    /// One copy of a link, and all the consoles below it. `mean_fill` is the share of its rate that was used.
     CopyOfLink {
         multicast_bytes: u64, unicast_bytes: u64, queue_drops: u64, peak_bps: u64, mean_fill: f64,
         consoles: u64, stretch: Percentiles, unicast_share: f64, longest_wait_s: f64,
     }
-    /// All edges.
+    /// All edges. The peaks are those of the busiest, with cores over 10 s. `unicast_repair_bytes` is what members
+    /// fetched by unicast, and `channel_repair_bytes` is always 0. `key_handout_s` is the longest time that a key
+    /// took to reach every member.
     Edges {
         cpu_s: f64, peak_cores: f64, peak_rss_bytes: u64, peak_connections: u64, joins_refused: u64,
         channel_repair_bytes: u64, unicast_repair_bytes: u64, key_handout_s: f64,
     }
-    /// All relays, or all repeaters in the map.
+    /// Sums over all relays, with their head start, or over all repeaters in the map.
     Relays { served_bytes: u64, fill_multicast_bytes: u64, fill_unicast_bytes: u64, cpu_s: f64 }
     /// The consoles whose edge was killed, and the rest.
     LostEdge { consoles: u64, stretch: Percentiles, stretch_of_others: Percentiles }
     /// Each kind of console by itself.
     Kinds { whole: Kind, summary: Kind, light: Kind }
-    /// The consoles of one kind.
+    /// The consoles of one kind. The last two are what one costs its host.
     Kind {
         consoles: u64, complete: u64, stretch: Percentiles, unicast_share: f64, evictions: u64,
         longest_wait_s: f64, longest_silence_s: f64, longest_lockout_s: f64, cores_each: f64, private_bytes: u64,
     }
-    /// How far summary consoles' stretch is from that of their whole twins.
+    /// A summary console's stretch less its whole twin's, or 1e9 if neither finished. `bias` is the mean of all
+    /// pairs, and `worst_crowd` the largest mean of any crowd. That and `gap` have no sign.
     Calibration { pairs: u64, bias: f64, worst_crowd: f64, gap: Percentiles }
     /// The consoles of some hosts.
     SomeHosts {
         hosts: u64, consoles: u64, complete: u64, incomplete: u64, stretch: Percentiles,
         longest_silence_s: f64, longest_lockout_s: f64, members_without_key_at_switch: u64,
     }
-    /// All channels.
+    /// All channels. `peak_members` is of the largest, and `longest_gap_s` is the longest time with no packet on any
+    /// joined layer of one. `epochs` counts the key switches that were seen in packets. `evictions` are members sent
+    /// to unicast for want of a key, and `evicted_share` is the share of consoles that ever were.
     Channels { peak_members: u64, longest_gap_s: f64, epochs: u64, evictions: u64, evicted_share: f64 }
-    /// What consoles and the fabric saw of the promises.
+    /// What consoles and the fabric saw of the promises. `docs/internals/lab-results.md` defines each field.
     Promises {
         wrong_bytes: u64, nonce_reuses: u64, offset_conflicts: u64, longest_silence_s: f64,
         longest_lockout_s: f64, opened_after_lockout: u64, members_without_key_at_switch: u64,
     }
-    /// How far the run itself can be trusted.
+    /// How far the run itself can be trusted. `unplanned_drops` are packets lost to an overloaded host, and
+    /// `consoles_with_drops` the whole consoles that lost any. `late_packets` are those that the fabric itself
+    /// handled 50 ms or more late, and `worst_lag_s` is the furthest that it fell behind. Only channel packets are
+    /// checked. `missing_hosts` left no record.
     Fabric {
         unplanned_drops: u64, packets: u64, checked_packets: u64, unchecked_packets: u64,
         missing_hosts: u64, late_packets: u64, worst_lag_s: f64, consoles_with_drops: u64,

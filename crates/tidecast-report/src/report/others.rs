@@ -11,7 +11,7 @@ use super::row::{Row, seconds};
 use super::sums::{longest, median, ratio};
 use crate::scenario::{LinkCopy, Scenario, Target};
 
-/// The games of a crowd's homes.
+/// The games of a crowd's homes: the worst lag, and otherwise medians. A late second has a lag of over 100 ms.
 #[derive(Clone, Debug, PartialEq, Serialize)]
 pub struct Games {
     median_lag_s: f64,
@@ -20,7 +20,7 @@ pub struct Games {
     loss: f64,
 }
 
-/// The videos of a crowd's homes.
+/// The videos of a crowd's homes: the longest stall, and otherwise medians. Quality is the mean rate over the best.
 #[derive(Clone, Debug, PartialEq, Serialize)]
 pub struct Videos {
     quality: f64,

@@ -10,6 +10,7 @@ use tidecast_wire::ids::{ConsoleId, Name};
 
 use super::merged::Merged;
 use super::played::EventEffects;
+use crate::monitor::KeylessSwitch;
 use crate::population::{Console, ConsoleKind, Population};
 use crate::record::{ConsoleRecord, Outcome, Revocation};
 use crate::scenario::{LinkCopy, Scenario};
@@ -37,13 +38,14 @@ pub struct Row {
     pub line_bps: u64,
     /// When its process was first started, or was due to be.
     pub start_s: f64,
-    /// How long after that its object was released, if it came early.
+    /// How long after that its object was released, if it came early. Its stretch, waits and silences leave this out.
     pub early_s: f64,
     /// From the later of its start and the release to its first block, if it got one.
     pub start_delay_s: Option<f64>,
     /// When it ended.
     pub end_s: f64,
-    /// How.
+    /// How: `complete`, `refused` if that was its last answer, `revoked`, `killed` for good, or `unfinished`, as is a
+    /// console with no record.
     pub outcome: Outcome,
     /// Bytes handed over that differ from the published object.
     pub wrong_bytes: u64,
@@ -75,13 +77,16 @@ pub struct Row {
     /// How its home's video did.
     #[serde(skip)]
     pub video: Option<Box<VideoCounters>>,
-    /// The time of its line that channels took while it was stopped.
+    /// The time of its line that channels took while it was stopped. Only whole consoles count it.
     pub unheard_s: f64,
-    /// The longest time with neither a new block nor a refusal, less excused time.
+    /// The longest time with neither a new block nor a refusal, less excused time and the retry times that an edge
+    /// named.
     pub longest_silence_s: f64,
     /// The longest time with no new block, less excused time.
     pub longest_wait_s: f64,
-    /// The longest that it took, from an event's end, to be back at its earlier rate.
+    /// When the longest began. A summary or light console keeps that only from 5 s up.
+    pub wait_began_s: Option<f64>,
+    /// The longest that it took, from an event's end, to hold 90% of its earlier rate for 5 s.
     pub back_s: Option<f64>,
     /// The most progress that an event cost it.
     pub lost_s: Option<f64>,
@@ -101,20 +106,27 @@ pub struct Row {
     pub opened_after_lockout: u64,
     /// Key switches that found it running and joined, with no key.
     pub switches_without_key: u64,
+    /// For each of those, when it last ran, was due and ran next. That tells its own fault from a stalled `host`.
+    pub keyless: Vec<KeylessSwitch>,
     /// Times that it left its channels for want of a key.
     pub evictions: u32,
+    /// The second at which it connected to each edge in turn, and that edge's number.
+    pub connections: Vec<(f32, u16)>,
     /// Whether an edge was killed while it was connected to that.
     pub lost_edge: bool,
     /// Verified bytes handed to the application.
     pub delivered_bytes: u64,
     /// User and kernel time.
     pub cpu_s: f64,
-    /// The time that its line needs for the object's bare bytes.
+    /// The time that its line needs for the bare bytes that it lacked. It goes by the Wi-Fi if that is slower, and by
+    /// `rate` events on the line but not on links.
     pub ideal_s: f64,
     /// Where its time went, by cause.
     pub time_s: BTreeMap<String, f32>,
     /// False if it never started, or its host's record is missing.
     pub recorded: bool,
+    /// The number of the host that recorded it.
+    pub host: Option<u32>,
     /// Whether its host was set aside, so that it counts in no figure of time.
     pub set_aside: bool,
 }
@@ -135,6 +147,9 @@ pub(super) fn rows(scenario: &Scenario, population: &Population, merged: &mut Me
         Row { recorded, lost_edge, ..Row::new(scenario, console, record, &effects) }
     };
     let mut rows = Vec::from_iter((0..).zip(&population.consoles).map(row));
+    for host in &merged.machines.0 {
+        host.consoles.iter().for_each(|&number| rows[number as usize].host = Some(host.number));
+    }
     for &number in merged.machines.set_aside().flat_map(|host| &host.consoles) {
         rows[number as usize].set_aside = true;
     }
@@ -166,6 +181,7 @@ impl Row {
             outcome => outcome,
         };
         let revocation = record.revocation.as_ref();
+        let keyless = seen.keyless_switches(|at| effects.stopped(at));
         Self {
             console: console.name(scenario),
             crowd: scenario.crowds[console.crowd].name.clone(),
@@ -202,6 +218,7 @@ impl Row {
             unheard_s: to_micros(8.0 * record.unheard_bytes as f64 / console.line_bps as f64),
             longest_silence_s: to_micros(seen.longest_silence(|gap| effects.excused(gap))),
             longest_wait_s: to_micros(seen.longest_wait(|gap| effects.excused(gap))),
+            wait_began_s: seen.longest_wait_began(),
             back_s: record.recovery.map(|it| to_micros(it.back_s.into())),
             lost_s: record.recovery.map(|it| to_micros(it.lost_s.into())),
             refusals: seen.refusals,
@@ -211,14 +228,17 @@ impl Row {
             last_locked_out_s: revocation.and_then(|it| it.last_locked_out).map(seconds),
             last_block_s: revocation.and_then(|it| it.last_block).map(seconds),
             opened_after_lockout: revocation.map_or(0, opened_after_lockout),
-            switches_without_key: seen.keyless_switches(|at| effects.stopped(at)),
+            switches_without_key: keyless.len() as u64 + u64::from(seen.keyless_switches_not_kept),
+            keyless,
             evictions: seen.evictions,
             delivered_bytes: record.delivered_bytes,
             cpu_s: seconds(record.cpu),
             ideal_s,
             time_s: record.time_spent,
+            connections: record.connections,
             lost_edge: false,
             recorded: true,
+            host: None,
             set_aside: false,
         }
     }

@@ -5,6 +5,10 @@ use std::fmt;
 
 use super::results::Report;
 use super::spelling::{grouped, percent, scaled, stretch, time};
+use crate::monitor::{Idle, KeylessSwitch};
+
+/// So many consoles that had no key at a switch are named.
+const KEYLESS_NAMED: usize = 5;
 
 impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -104,6 +108,21 @@ impl Report {
             );
             remarks.push(("hosts", text));
         }
+        remarks.extend(self.keyless().take(KEYLESS_NAMED).map(|text| ("no key", text)));
         remarks
+    }
+
+    /// What tells a stalled host from a console's own fault, for each that had no key at a switch.
+    fn keyless(&self) -> impl Iterator<Item = String> {
+        self.rows.iter().filter(|row| !row.set_aside).filter_map(|row| {
+            let KeylessSwitch { at_s, until_s, idle } = row.keyless.first()?;
+            let Idle { ran_s, due_s, woke_s } = idle;
+            let due = due_s.map_or(String::new(), |due| format!(", was due at {due:.2}"));
+            Some(format!(
+                "{} on host {} had none from {at_s:.2} to {until_s:.2} s. \
+                 It ran at {ran_s:.2}{due} and ran next at {woke_s:.2}.",
+                row.console, row.host?
+            ))
+        })
     }
 }

@@ -122,6 +122,28 @@ fn a_member_without_a_key_at_a_switch_is_caught() {
 }
 
 #[test]
+fn a_member_without_a_key_is_named_with_when_it_ran_and_when_it_was_due() {
+    let late_to_leave = member(|w| {
+        [9.9, 10.1, 10.4].into_iter().for_each(|at| w.verified(s(at)));
+        w.left(s(10.5), CHANNEL, true);
+    });
+    let whole = report("", late_to_leave).to_string();
+    let line = "on host 0 had none from 10.00 to 10.50 s. It ran at 9.90 and ran next at 10.10.";
+    assert!(whole.contains(line), "{whole}");
+    let held_up = member(|w| {
+        w.takes_turn(s(9.0), s(9.1));
+        w.takes_turn(s(9.6), s(10.5));
+        w.verified(s(10.4));
+        w.left(s(10.5), CHANNEL, true);
+    });
+    let summary = report("", held_up).to_string();
+    assert!(
+        summary.contains("It ran at 9.10, was due at 9.60 and ran next at 10.50."),
+        "{summary}"
+    );
+}
+
+#[test]
 fn only_those_on_an_edge_as_it_is_killed_have_lost_it() {
     let report = report(&event("at = '25s'; do = 'kill'; edge = 1; for = '5s'"), |run| {
         run.events.push(played(0, 25.0, 30.0, &[1], &[]));

@@ -18,7 +18,7 @@ pub const LINK_FILL: f64 = 0.97;
 /// usually take a third of this, and a console that holds off takes about half.
 pub const CONTROL_BPS: f64 = 1000.0;
 /// The most of a link that handshakes may take, and that consoles with only unicast keep against
-/// channels. More would slow the many that a channel serves at once for the sake of a few.
+/// channels with a crowd. More would slow the many that a channel serves at once for the sake of a few.
 pub const MINORITY_SHARE: f64 = 0.25;
 /// On a full link, a title's rate goes with its crowd to this power. At 0 every console would get
 /// one speed, and at 0.5 the mean time would be least.
@@ -79,6 +79,18 @@ pub const SWEEP: Duration = millis(500);
 /// A calm member of a crowd is passed over for this long, unless its links have news. It learns that
 /// much later of a ban, but gets no key meanwhile.
 pub const LULL: Duration = millis(2400);
+/// A calm member of a crowd is told to hold off only once so many of its packets in a row have been shed. Its repeats
+/// cost less than a hold, whose acknowledgement may be shed too, and would then draw the next.
+pub const SHED_BEFORE_HOLD: u8 = 3;
+/// After a shard was full, its consoles are not taken for deaf for this long. Any acknowledgement that it missed is
+/// made good by the one for the next key.
+pub const DEAFNESS_DOUBTED: Duration = millis(12_000);
+/// A shard that has been full for this long invites its consoles to other edges. A shorter spell ends by itself.
+pub const LASTING_OVERLOAD: Duration = millis(5000);
+/// It would take this long to invite them all, so it sends few more away than it must.
+pub const SENDING_AWAY: Duration = millis(30_000);
+/// A console heeds one invitation in this long.
+pub const INVITATION_GAP: Duration = millis(62_000);
 /// While datagrams are unread, it looks at only this many before it reads 64 more. A sweep that kept
 /// its pace could take all the time that there is. A member sends a packet every 4 s or so, so each
 /// is still looked at every second while the shard keeps up.
@@ -88,6 +100,8 @@ pub const SWEPT_AT_ONCE: usize = 256;
 pub const SLOWEST_SWEEP: Duration = millis(8000);
 /// A shard that has had no turn for this long may not get its next in time, so it sends keys ahead.
 pub const LONG_ABSENCE: Duration = millis(3000);
+/// One that has had none for this long sends no block that it had queued, as a ban may have come in between.
+pub const LONG_PAUSE: Duration = millis(10_000);
 /// A shard gives this many turns of unicast, or offers to consoles that have waited, before it reads
 /// its socket again.
 pub const TURNS_AT_ONCE: usize = 128;
@@ -119,7 +133,7 @@ pub const PASS_PACERS: usize = 1 << 16;
 pub const SIGNATURE_COST: (Duration, Duration) = (Duration::from_micros(250), millis(50));
 /// A holder is counted for this long after its last request, or until its keys end if that is later.
 pub const VISIT: Duration = millis(12_000);
-/// Every holder is looked at this often.
+/// Every holder is looked at this often, or once in a [`LULL`] if they are a [`CROWD`].
 pub const VISIT_SWEEP: Duration = millis(1000);
 
 // Consoles that wait for a release.

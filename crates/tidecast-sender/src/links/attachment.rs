@@ -25,7 +25,10 @@ use super::repeaters;
 use super::table::LinkTable;
 use super::title_cost::TitleCost;
 use super::usage::{LinkUsage, TitleUsage};
-use super::witnesses::{Testimony, is_witness};
+use super::witnesses::{Testimony, WITNESSES, is_witness};
+
+/// A rate from a relay is counted anew once it is off by one part in so many. It differs a little in every report.
+const RELAYED_PRECISION: u64 = 32;
 
 /// Counts a console on each of its links for as long as it lives.
 pub(crate) struct Attachment {
@@ -43,6 +46,7 @@ pub(crate) struct Attachment {
     advice: LinkAdvice,
     /// When its links have a part in its trouble.
     full: Range<Time>,
+    has_few_members: bool,
     has_spare_unicast: bool,
     is_jammed: bool,
     /// Whether it is deaf, or has been during the present jam.
@@ -131,6 +135,7 @@ impl Attachment {
             opening: Opening::default(),
             advice: LinkAdvice::default(),
             full: Default::default(),
+            has_few_members: false,
             has_spare_unicast: false,
             is_jammed: false,
             was_deaf: false,
@@ -224,8 +229,13 @@ impl Attachment {
         let is_whole = sample.missed.len() == sample.layers.len();
         if is_whole && sample.layers.height() <= self.title.layers() {
             let testimony = Testimony { branch, title: self.title.clone(), sample };
-            self.table.state(self.link()).hear_sample(now, testimony, true);
+            self.table.hear_sample(now, self.link(), testimony, true);
         }
+    }
+
+    /// Whether its own link needs each of its consoles as a witness.
+    pub fn has_few_members(&self) -> bool {
+        self.has_few_members
     }
 
     pub fn has_spare_unicast(&self) -> bool {
@@ -252,7 +262,12 @@ impl Attachment {
 
     /// The most that it is expected to take from a relay.
     pub fn relayed_demand_bps(&self) -> u64 {
-        2 * self.counted.0.line_bps
+        let Needs { line_bps, path, claim, .. } = self.counted.0;
+        let most_bps = match path.has_found_line {
+            true => line_bps + line_bps / 8,
+            false => (2 * line_bps).max(claim.line_bps() as u64),
+        };
+        most_bps.min(self.table.map.description().fastest_line_bps)
     }
 
     /// Its share of the links below a relay's.
@@ -266,7 +281,12 @@ impl Attachment {
     }
 
     /// Counts the console anew and finds out what its links allow, if either may have changed.
-    pub fn update(&mut self, now: Time, needs: Needs) {
+    pub fn update(&mut self, now: Time, mut needs: Needs) {
+        if let Some((new, old)) = needs.relayed.as_mut().zip(self.counted.0.relayed)
+            && new.rate_bps.abs_diff(old.rate_bps) < old.rate_bps / RELAYED_PRECISION
+        {
+            new.rate_bps = old.rate_bps;
+        }
         if self.counted != (needs, self.version()) || needs.demand_bps > 0 {
             self.recount(now, needs);
         }
@@ -334,18 +354,18 @@ impl Attachment {
             if copied_at == Some(hop.link) {
                 (part.link, part.title.lines_bps, part.member.held) = (from_edge, lines_bps, held);
             }
-            let mut state = self.table.wake(hop.link);
+            let mut state = self.table.state(hop.link);
             if depth == 0 {
                 // A copy from above does not share the fate of the link's own packets.
                 let is_copied = copied_at.is_some_and(|link| link != hop.link);
                 advice.is_witness = !is_copied && is_witness(needs.lot, state.outlook.members);
+                self.has_few_members = state.outlook.members < WITNESSES;
                 let is_sampling = needs.path.is_sampling && needs.channels.contains(&true);
                 part.witness = (advice.is_witness && is_sampling).then_some(needs.home);
             }
             let before = hop.part.replace(part);
-            if before != Some(part) {
-                before.inspect(|before| state.uncount(&self.title, before));
-                state.count(&self.title, &part);
+            if before != Some(part) && state.recount(&self.title, before.as_ref(), Some(&part)) {
+                self.table.plan_look(hop.link, Some(now), &state);
             }
             let ((here, gaps), outlook) = (state.opening(now, &self.title), state.outlook);
             let open = LayerSet::first(here[0]).without(gaps);
@@ -386,13 +406,25 @@ impl Attachment {
     fn part(&self, needs: Needs) -> Part {
         let Needs { channels, line_bps, demand_bps, reception, .. } = needs;
         let layers = needs.layers.min(self.title.layers());
-        let flowing = |at: usize| if channels[at] { layers.min(self.opening[at]) } else { 0 };
+        // The layers in its reach include those for probes, which are brief.
+        let kept = match needs.path.has_found_line {
+            true => (self.title.taken(self.open(), line_bps as f64) | needs.path.held).height(),
+            false if needs.path == PathReport::default() => self.title.ordinary,
+            false => layers,
+        };
+        let flowing = |at: usize| match at {
+            _ if !channels[at] => 0,
+            0 => layers.min(kept).min(self.opening[0]),
+            _ => layers.min(self.opening[at]),
+        };
+        let is_by_unicast = needs.relies_on_unicast || needs.relayed.is_some();
+        let is_on_channels = layers > 0 && !is_by_unicast;
         let channel = channels.iter().position(|holds| *holds);
         let wanted_bps = self.title.bps(layers.max(1)) as u64;
         Part {
             witness: None,
             member: Member {
-                claim: if layers > 0 { needs.claim } else { Claim::default() },
+                claim: if is_on_channels { needs.claim } else { Claim::default() },
                 most_bps: if needs.path.has_found_line {
                     line_bps.min(wanted_bps)
                 } else {
@@ -423,12 +455,16 @@ impl Attachment {
             },
             branch: needs.home,
             title: TitleUsage {
-                crowd: (layers > 0).into(),
-                by_unicast: (needs.relies_on_unicast || needs.relayed.is_some()).into(),
+                crowd: is_on_channels.into(),
+                by_unicast: is_by_unicast.into(),
                 // One layer stays open even to a console that wants none, so that it can try again.
                 wanted: layers.max(1),
                 flowing: std::array::from_fn(flowing),
-                lines_bps: if channels.contains(&true) { line_bps } else { 0 },
+                lines_bps: match channel {
+                    Some(_) if is_by_unicast => line_bps.min(wanted_bps),
+                    Some(_) => line_bps,
+                    None => 0,
+                },
             },
         }
     }
@@ -437,7 +473,7 @@ impl Attachment {
 impl Drop for Attachment {
     fn drop(&mut self) {
         for hop in &self.hops {
-            hop.part.inspect(|part| self.table.state(hop.link).uncount(&self.title, part));
+            self.table.wake(hop.link).recount(&self.title, hop.part.as_ref(), None);
         }
     }
 }

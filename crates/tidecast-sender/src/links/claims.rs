@@ -17,12 +17,11 @@ const URGENCY: (f64, f64) = (4.0, 0.25);
 /// No stretch counts as more, which bounds what a console gains by lying.
 const WORST_STRETCH: f64 = 3.0;
 
-/// The slowest and fastest lines on sale, and the fastest that a console has found below one link.
+/// The slowest and fastest lines on sale.
 #[derive(Clone, Copy)]
 pub(crate) struct Lines {
     pub slowest_bps: f64,
     pub fastest_bps: f64,
-    pub fastest_found_bps: Option<f64>,
 }
 
 /// One console's claim on a full link.
@@ -36,19 +35,24 @@ pub(crate) struct Claim {
 
 impl Claim {
     /// The claim of a console that has reported this, and has had `seen_bps` on one of these lines.
+    /// The last argument gives the fastest line that any has found below its link.
     pub fn new(
         report: Option<&Measurements>,
         layout: &Layout,
         (seen_bps, has_ever_found): (u64, bool),
         lines: Lines,
+        fastest_found_bps: impl FnOnce() -> Option<f64>,
     ) -> Self {
         let (seen, slowest, fastest) = (seen_bps as f64, lines.slowest_bps, lines.fastest_bps);
         // A console can't find its line until it is given that much, so an unknown one is guessed high.
-        let usual = 4.0 * (slowest * fastest).sqrt();
-        let usual = lines.fastest_found_bps.map_or(usual, |it| usual.min(2.0 * it));
-        let guess = (2.0 * seen).max(usual);
-        let guess = if has_ever_found { 1.3 * seen } else { guess };
-        let line_bps = if report.is_some_and(|it| it.path.has_found_line) { seen } else { guess };
+        let line_bps = if report.is_some_and(|it| it.path.has_found_line) {
+            seen
+        } else if has_ever_found {
+            1.3 * seen
+        } else {
+            let usual = 4.0 * (slowest * fastest).sqrt();
+            (2.0 * seen).max(fastest_found_bps().map_or(usual, |it| usual.min(2.0 * it)))
+        };
         let line_bps = line_bps.clamp(slowest, fastest);
         let ideal = 8.0 * layout.length().max(1) as f64 / line_bps;
         let (spent, left) = report.map_or((0.0, 1.0), |it| {
@@ -140,6 +144,11 @@ impl Claims {
         (self.open, self.open_now) = (self.open | other.open, self.open_now | other.open_now);
     }
 
+    /// What a link at rest must be divided anew for, if it changes.
+    pub(super) fn gist(&self) -> impl PartialEq {
+        (&self.held, self.open, self.open_now)
+    }
+
     /// The most that the consoles would make the link carry, as far as that is known.
     pub(super) fn most_bps(&self) -> f64 {
         if self.most_bps > 0 { self.most_bps as f64 } else { f64::MAX }
@@ -152,7 +161,7 @@ impl Claims {
 
     /// The most that the fastest of their lines may carry.
     pub(super) fn fastest_bps(&self) -> f64 {
-        self.urgency.iter().last().map_or(f64::MAX, |(line, _)| rate(line.saturating_add(1)))
+        self.urgency.iter().next_back().map_or(f64::MAX, |(line, _)| rate(line.saturating_add(1)))
     }
 
     pub(super) fn weight(&self) -> f64 {

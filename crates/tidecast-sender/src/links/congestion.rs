@@ -10,7 +10,7 @@ use super::common_loss::Reading;
 
 /// Behind a queue, a link overflows if it loses the first share. With none it takes the second, and
 /// the third if witnesses have no packets in common, since each may have a bad line.
-const OVERFLOW: [f64; 3] = [0.015, 0.05, 0.15];
+pub(super) const OVERFLOW: [f64; 3] = [0.015, 0.05, 0.15];
 /// It does too while its queue grows by this many seconds in each.
 const GROWTH: f64 = 0.02;
 /// One slot is proof enough if it loses this share behind a queue.
@@ -76,6 +76,19 @@ impl Congestion {
         now < self.watched_until
     }
 
+    /// Takes in a reading that is too old to cut by. Returns whether the link is to be watched for it.
+    pub fn note_late(&mut self, now: Time, reading: &Reading) -> bool {
+        let is_overflow = overflows(reading, self.own_loss(now));
+        if is_overflow {
+            self.watched_until = now + WATCH;
+        }
+        is_overflow
+    }
+
+    fn own_loss(&self, now: Time) -> f64 {
+        if now < self.own_loss.1 { self.own_loss.0 } else { 0.0 }
+    }
+
     pub fn has_read(&self, slot: u64) -> bool {
         self.readings.iter().any(|it| it.slot == slot)
     }
@@ -88,7 +101,7 @@ impl Congestion {
         }
         self.readings.drain(..self.readings.len().saturating_sub(KEPT));
         self.readings.push_back(new);
-        let own_loss = if now < self.own_loss.1 { self.own_loss.0 } else { 0.0 };
+        let own_loss = self.own_loss(now);
         let overflows = |it: &&SlotReading| overflows(&it.reading, own_loss);
         let run = Vec::from_iter(self.readings.iter().rev().take(3).take_while(overflows).copied());
         let has_queue = run.iter().any(|it| it.reading.queue_ms > 0);

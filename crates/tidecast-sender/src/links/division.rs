@@ -21,6 +21,8 @@ use crate::base::tuning::{CHANNEL_FILL, CONTROL_BPS, LINK_FILL, MINORITY_SHARE};
 const GROWING: f64 = 1.5;
 /// New ones leave this many times what they ask, so that none opens and closes by turns.
 const AMPLE: f64 = 1.2;
+/// Up to so many consoles on an access link's channels count for no more than those on unicast.
+const FEW_MEMBERS: f64 = 16.0;
 
 /// For each of a title's channels, how many of its first layers are open.
 pub type Opening = [LayerIndex; MAX_CHANNELS];
@@ -37,6 +39,8 @@ pub struct Supply {
     pub is_access: bool,
     /// Whether titles are to keep the layers that they have, if those fit. That saves choosing afresh.
     pub keeps_layers: bool,
+    /// The most that homes without multicast have lately asked. They ask nothing while they try their channels again.
+    pub lately_relying_bps: u64,
 }
 
 /// How a link is divided.
@@ -64,9 +68,8 @@ impl Division {
 pub fn divide(supply: Supply, usage: &LinkUsage, titles: &[Demand]) -> Division {
     let (rate, consoles) = (supply.rate_bps as f64, f64::from(usage.consoles.max(1)));
     let control = (consoles * CONTROL_BPS).min(rate / 2.0);
-    let relying = f64::from(usage.relying);
-    let relying_demand = usage.demand_bps as f64 * relying / f64::from(usage.fetching.max(1));
-    let kept = relying_demand.min(rate * (relying / consoles).min(MINORITY_SHARE));
+    let relying_demand = usage.relying_bps() as f64;
+    let kept = relying_demand.min(rate * relying_share(supply, usage, relying_demand, titles));
 
     let mut openings = vec![Opening::default(); titles.len()];
     let mut gaps = vec![LayerSet::NONE; titles.len()];
@@ -80,6 +83,7 @@ pub fn divide(supply: Supply, usage: &LinkUsage, titles: &[Demand]) -> Division 
                 (open.height(), LayerSet::first(open.height()).without(open));
         }
         if !is_short {
+            let relying_demand = relying_demand.max(supply.lately_relying_bps as f64);
             let sent_bps = usage.unicast_bps as f64 + usage.relay_bps as f64;
             let needed_bps = (relying_demand.min(GROWING * sent_bps) - kept).max(0.0);
             let unmet_bps = AMPLE * relying_demand - kept - needed_bps;
@@ -101,6 +105,19 @@ pub fn divide(supply: Supply, usage: &LinkUsage, titles: &[Demand]) -> Division 
         multicast_bps: multicast as u64,
         unicast_bps: unicast as u64,
     }
+}
+
+/// The share of a link that homes without multicast keep against the first channels. Where channels have
+/// few consoles, both kinds are slowed alike. A channel with a crowd serves many for the price of one.
+fn relying_share(supply: Supply, usage: &LinkUsage, demand_bps: f64, titles: &[Demand]) -> f64 {
+    let least = (f64::from(usage.relying) / f64::from(usage.consoles.max(1))).min(MINORITY_SHARE);
+    if !supply.is_access || usage.relying == 0 {
+        return least;
+    }
+    let channels_bps: f64 = titles.iter().map(|it| it.charge(it.wanted())).sum();
+    let alike = (demand_bps / (demand_bps + channels_bps).max(1.0)).min(1.0 - MINORITY_SHARE);
+    let members = f64::from(usage.consoles.saturating_sub(usage.relying));
+    least + (CHANNEL_FILL * alike - least).max(0.0) * (FEW_MEMBERS / members).min(1.0)
 }
 
 /// What the homes without multicast ask beyond the share that they keep against the first channels.
@@ -181,6 +198,14 @@ mod tests {
 
     /// Divides a link of so many lines. `relying` more consoles would each take a line by unicast.
     fn on(lines: f64, relying: u32, titles: &[(Arc<TitleCost>, TitleUsage)]) -> Division {
+        on_link((lines, false), relying, titles)
+    }
+
+    fn on_link(
+        (lines, is_access): (f64, bool),
+        relying: u32,
+        titles: &[(Arc<TitleCost>, TitleUsage)],
+    ) -> Division {
         let usage = LinkUsage {
             consoles: relying + titles.iter().map(|(_, usage)| usage.crowd).sum::<u32>(),
             fetching: relying,
@@ -197,6 +222,7 @@ mod tests {
         let supply = Supply {
             rate_bps: (lines * LINE as f64) as u64,
             has_multicast: true,
+            is_access,
             ..Supply::default()
         };
         divide(supply, &usage, &Vec::from_iter(titles.iter().map(demand)))
@@ -228,6 +254,13 @@ mod tests {
         let few = on(1.1, 100, &[title(400, 11, 1)]);
         assert!(few.unicast_bps > LINE / 5, "{}", few.unicast_bps);
         assert_eq!(on(1.6, 60_000, &[title(10, 11, 1)]).openings[0][0], 11);
+    }
+
+    #[test]
+    fn an_access_link_slows_a_few_homes_with_and_without_multicast_alike_but_not_a_crowd() {
+        let few = on_link((2.4, true), 2, &[title(1, 11, 1), title(1, 11, 1)]);
+        assert!(few.unicast_bps.abs_diff(few.multicast_bps) < LINE / 5, "{}", few.unicast_bps);
+        assert_eq!(on_link((1.2, true), 100, &[title(10_000, 11, 1)]).openings[0][0], 11);
     }
 
     #[test]

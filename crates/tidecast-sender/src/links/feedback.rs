@@ -19,9 +19,14 @@ const QUICKEST_BEAT: u8 = 2;
 /// The busy links that an edge reviews in a second, and those of them whose layers it chooses afresh.
 const REVIEWS: (f64, f64) = (8000.0, 1500.0);
 
+/// The links at rest that it reviews in a second, unless they would then rest for longer than the second.
+const RESTING: (f64, Duration) = (1000.0, Duration::from_secs(15));
+
 /// What an edge has to follow.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Workload {
+    /// The links that it has consoles below.
+    pub links: u32,
     pub busy_links: u32,
     /// Its own consoles on the links that it watches, and how many of those are witnesses.
     pub consoles: u32,
@@ -38,6 +43,9 @@ pub(super) struct Pace {
     /// The time between a busy link's reviews, and for which it keeps its choice of layers unless that no longer fits.
     pub review: Duration,
     pub keep: Duration,
+    /// The time between reviews of a link that is only stirred, and of one at rest.
+    pub stirred: Duration,
+    pub rest: Duration,
 }
 
 impl Default for Pace {
@@ -48,9 +56,17 @@ impl Default for Pace {
 
 impl Workload {
     pub fn add(&mut self, other: Self) {
+        self.links += other.links;
         self.busy_links += other.busy_links;
         self.consoles += other.consoles;
         self.witnesses += other.witnesses;
+    }
+
+    pub fn remove(&mut self, part: Self) {
+        self.links -= part.links;
+        self.busy_links -= part.busy_links;
+        self.consoles -= part.consoles;
+        self.witnesses -= part.witnesses;
     }
 
     pub fn pace(self) -> Pace {
@@ -62,6 +78,8 @@ impl Workload {
             review: Duration::from_secs_f64(f64::from(self.busy_links) / REVIEWS.0)
                 .clamp(BUSY_REVIEW, IDLE_REVIEW),
             keep: Duration::from_secs_f64(f64::from(self.busy_links) / REVIEWS.1),
+            stirred: Duration::from_secs_f64(f64::from(self.links) / REVIEWS.0),
+            rest: Duration::from_secs_f64(f64::from(self.links) / RESTING.0).min(RESTING.1),
         }
     }
 }
@@ -75,7 +93,7 @@ mod tests {
         for links in [1, 100, 1000, 100_000 / 16] {
             let (consoles, witnesses) = (50 * links, 10 * links);
             let Pace { beat, hold, .. } =
-                Workload { busy_links: links, consoles, witnesses }.pace();
+                Workload { links, busy_links: links, consoles, witnesses }.pace();
             let samples = f64::from(witnesses) / (SLOT * beat.into()).as_secs_f64();
             let cuts = f64::from(consoles) / hold.as_secs_f64();
             let packets = SAMPLE_PACKETS * samples + CUT_PACKETS * cuts;

@@ -1,4 +1,4 @@
-//! Opens a layer only once those that make room for it have left the link.
+//! On a crowded link, opens a layer only once those that make room for it have left the link.
 //!
 //! A closed layer flows until its members' leaves take effect, which can be two seconds. A link that
 //! carried both the old layers and the new would overflow, and that would read as less room.

@@ -34,7 +34,7 @@ pub struct LinkItem {
     pub(super) claims: Option<Claims>,
     /// A witness's bit, its title's number, and its sample.
     #[n(7)]
-    pub(super) sample: Option<(u8, u32, Sample)>,
+    pub(super) sample: Option<Box<(u8, u32, Sample)>>,
     /// With `usage` or `title`, how many milliseconds it may be until its next word, if that is more than usual.
     #[n(8)]
     pub(super) gap_ms: Option<u16>,

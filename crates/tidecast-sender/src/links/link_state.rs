@@ -2,6 +2,9 @@
 
 mod crowding;
 mod telling;
+#[cfg(test)]
+mod tests;
+mod timing;
 
 use std::collections::BTreeMap;
 use std::mem;
@@ -38,6 +41,8 @@ use crate::census::Crowd;
 
 /// What an edge sends for a handshake, its test of the packet size, an offer and the first keys.
 const HANDSHAKE_BITS: u64 = 8 * 4000;
+/// What homes without multicast have asked is kept from sweeps and parts for this long.
+const LATELY: Duration = Duration::from_secs(10);
 /// The consoles of an edge that has died stay on their layers, and find another edge within this time.
 const ORPHANED: Duration = Duration::from_secs(9);
 
@@ -63,6 +68,8 @@ pub(super) struct LinkState {
     /// When it last told all the edges of its consoles here.
     pub introduced: Option<Time>,
     choice: Choice,
+    /// When [`Supply::lately_relying_bps`] was last asked.
+    relied: Time,
     handshakes: Pacer,
     pub jam: Jam,
     room: Room,
@@ -71,6 +78,7 @@ pub(super) struct LinkState {
     /// This edge's witnesses, and all the edges' samples.
     witnesses: Branches,
     samples: Samples,
+    late_samples: Samples,
     congestion: Congestion,
     pub pace: Pace,
     pub outlook: Outlook,
@@ -78,6 +86,8 @@ pub(super) struct LinkState {
     slow_start: Option<SlowStart>,
     /// When it was last reviewed, and how many consoles this edge had then.
     reviewed: (Time, u32),
+    /// Whether it has been [stirred](timing) since, or that division left something to do.
+    is_stirred: bool,
     /// Whether what it allows has changed since that was last asked.
     has_news: bool,
 }
@@ -143,9 +153,12 @@ impl LinkState {
         let now = until_next.start;
         // A word outlasts two that are lost.
         let ends = now + (until_next.end - now) * 7 / 2;
-        if self.others.insert(from, (ends, usage)).is_none() {
+        let before = self.others.insert(from, (ends, usage));
+        if before.is_none() {
             self.telling.note_stranger();
         }
+        self.is_stirred |= before.is_none_or(|(_, it)| it.gist() != usage.gist());
+        self.is_stirred |= estimate.is_some();
         estimate.into_iter().for_each(|estimate| self.room.hear(now, estimate));
     }
 
@@ -157,17 +170,36 @@ impl LinkState {
         word: (TitleUsage, Claims),
     ) {
         let Range { start: now, end } = until_next;
-        self.title(cost).others.insert(from, (now + ORPHANED.max((end - now) * 7 / 2), word));
+        let others = &mut self.title(cost).others;
+        let is_same = others
+            .get(&from)
+            .is_some_and(|(_, it)| (it.0.gist(), it.1.gist()) == (word.0.gist(), word.1.gist()));
+        others.insert(from, (now + ORPHANED.max((end - now) * 7 / 2), word));
+        self.is_stirred |= !is_same;
     }
 
-    pub fn count(&mut self, cost: &Arc<TitleCost>, part: &Part) {
+    /// Counts a console as `after` in place of `before`. Returns whether that stirs the link.
+    pub fn recount(
+        &mut self,
+        cost: &Arc<TitleCost>,
+        before: Option<&Part>,
+        after: Option<&Part>,
+    ) -> bool {
+        before.inspect(|part| self.uncount(cost, part));
+        after.inspect(|part| self.count(cost, part));
+        let stirs = after.zip(before).is_none_or(|(after, before)| after.stirs(before));
+        self.is_stirred |= stirs;
+        stirs
+    }
+
+    fn count(&mut self, cost: &Arc<TitleCost>, part: &Part) {
         self.own.add(&part.link);
         (0..part.link.deaf).for_each(|_| self.jam.deaf.count(part.branch));
         part.witness.into_iter().for_each(|it| self.witnesses.count(it));
         self.title(cost).change(&part.title, &part.member, 1);
     }
 
-    pub fn uncount(&mut self, cost: &Arc<TitleCost>, part: &Part) {
+    fn uncount(&mut self, cost: &Arc<TitleCost>, part: &Part) {
         self.own.remove(&part.link);
         (0..part.link.deaf).for_each(|_| self.jam.deaf.uncount(part.branch));
         part.witness.into_iter().for_each(|it| self.witnesses.uncount(it));
@@ -215,15 +247,19 @@ impl LinkState {
         self.queue.rate_bps() / u64::from(self.own.fetching.max(1))
     }
 
-    /// What a relay may send down it to a console that could take `demand_bps`: an even share, or
-    /// what the others can't take, if that is more. That console counts in place of the `part` that it has.
+    /// What a relay may send down it to a console that could take `demand_bps`, and that counts in place of
+    /// the `part` that it has. Past the slowest line's rate, shares go with lines, so that all are slowed alike.
     pub fn relay_share_bps(&self, part: &LinkUsage, demand_bps: u64) -> u64 {
         // A ticket lasts for seconds, so it goes by the counts of now and not of the last division.
         let mut rest = self.own;
         rest.remove(part);
         self.others.values().for_each(|(_, usage)| rest.add(usage));
-        let even_bps = self.unicast_bps / u64::from(rest.fetching + 1);
-        even_bps.max(demand_bps.min(self.unicast_bps.saturating_sub(rest.demand_bps)))
+        let fetching = u64::from(rest.fetching);
+        let least_bps = (self.unicast_bps / (fetching + 1)).min(self.slowest_line_bps);
+        let own = demand_bps.saturating_sub(least_bps) as f64;
+        let all = own + rest.demand_bps.saturating_sub(fetching * least_bps) as f64;
+        let left = (self.unicast_bps - (fetching + 1) * least_bps) as f64;
+        least_bps + (left * (own + 1.0) / (all + fetching as f64 + 1.0)) as u64
     }
 
     /// An even share of its room for each console below it, on any edge.
@@ -272,24 +308,13 @@ impl LinkState {
             && !self.room.is_crowded(now)
     }
 
-    pub fn is_busy(&self) -> bool {
-        let consoles_then = self.reviewed.1;
-        self.own.consoles > consoles_then + consoles_then / 4
-            || self.own.deaf > 0
-            || self.is_recovering()
-            || self.outlook.is_crowded
-            || self.own.demand_bps > self.queue.rate_bps()
-            || self.multicast_bps.saturating_add(self.total.demand_bps) > self.supply.rate_bps / 2
-    }
-
     /// Divides the link afresh, if that is due and this edge has or had consoles here.
     pub fn review(&mut self, now: Time, may_forget: bool, is_urgent: bool) -> Reviewed {
         let (then, consoles_then) = self.reviewed;
-        let interval = if self.is_busy() { self.pace.review } else { IDLE_REVIEW };
-        if now - then < interval && !is_urgent || now <= then {
+        if now - then < self.review_interval() && !is_urgent || now <= then {
             return Reviewed::NotDue;
         }
-        self.reviewed = (now, self.own.consoles);
+        (self.reviewed, self.is_stirred) = ((now, self.own.consoles), false);
         self.presumed_edges.take_if(|(_, until)| now >= *until);
         if may_forget {
             self.forget(now);
@@ -380,6 +405,10 @@ impl LinkState {
             .for_each(|(it, all)| it.note_held(now, &all.claims.held));
         let rate_bps = self.room.bps(now);
         self.room_bps = self.room.is_cut(now).then_some(rate_bps);
+        if self.total.relying_bps() >= self.supply.lately_relying_bps || now - self.relied > LATELY
+        {
+            (self.supply.lately_relying_bps, self.relied) = (self.total.relying_bps(), now);
+        }
         let Choice { made, rate_bps: chosen_for, titles: count } = self.choice;
         let keeps_layers =
             now - made < self.pace.keep && (chosen_for, count) == (rate_bps, titles.len());
@@ -408,7 +437,9 @@ impl LinkState {
             let chosen = division.open(place);
             Change { title, chosen, flowing: it.flowing(now, 0) | (title.claims.open_now & chosen) }
         });
-        let waiting = waiting(&Vec::from_iter(changes), rate_bps as f64);
+        // Waiting leaves the room idle for as long as the slowest leave, so a link must first show that it needs that.
+        let room_bps = if self.outlook.is_crowded { rate_bps as f64 } else { f64::INFINITY };
+        let waiting = waiting(&Vec::from_iter(changes), room_bps);
         for (place, (title, waiting)) in self.titles.values_mut().zip(waiting).enumerate() {
             let (mut opening, open) =
                 (division.openings[place], division.open(place).without(waiting));
@@ -416,7 +447,9 @@ impl LinkState {
             let opening = (opening, LayerSet::first(open.height()).without(open));
             let opening = title.has_consoles().then_some(opening);
             title.chosen = if title.has_consoles() { division.open(place) } else { LayerSet::NONE };
-            self.has_news |= mem::replace(&mut title.opening, opening) != opening;
+            let is_news = mem::replace(&mut title.opening, opening) != opening;
+            self.has_news |= is_news;
+            self.is_stirred |= is_news || !waiting.is_empty();
         }
     }
 

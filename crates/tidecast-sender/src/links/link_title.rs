@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidecast_wire::catalogue::{MAX_CHANNELS, MAX_LAYERS};
+use tidecast_wire::catalogue::{LayerIndex, MAX_CHANNELS, MAX_LAYERS};
 use tidecast_wire::crowding::Sample;
 use tidecast_wire::ids::EdgeId;
 use tidecast_wire::layer_set::LayerSet;
@@ -22,9 +22,9 @@ const LINGERING: Duration = Duration::from_millis(2200);
 
 pub(super) struct LinkTitle {
     pub cost: Arc<TitleCost>,
-    /// This edge's consoles, by the layers that they want and by those that they may be on.
+    /// This edge's consoles, by the layers that they want and by the highest of each channel that they may be on.
     wanted: Tally,
-    flowing: [Tally; MAX_CHANNELS],
+    flowing: Histogram,
     crowd: u32,
     pub by_unicast: u32,
     lines_bps: u64,
@@ -79,13 +79,15 @@ impl LinkTitle {
     pub fn change(&mut self, part: &TitleUsage, member: &Member, by: i64) {
         let change = if by > 0 { Tally::add } else { Tally::remove };
         change(&mut self.wanted, part.wanted);
-        self.flowing.iter_mut().zip(part.flowing).for_each(|(tally, layers)| change(tally, layers));
+        for (channel, layers) in (0..).zip(part.flowing).filter(|it| it.1 > 0) {
+            self.flowing.change(place(channel, layers - 1), by);
+        }
         self.crowd = self.crowd.saturating_add_signed(by as i32 * part.crowd as i32);
         self.by_unicast = self.by_unicast.saturating_add_signed(by as i32 * part.by_unicast as i32);
         self.lines_bps = self.lines_bps.saturating_add_signed(by * part.lines_bps as i64);
         self.claims.change(member, by);
         for layer in member.held.iter() {
-            self.holders.change(member.channel * MAX_LAYERS as u8 + layer, by);
+            self.holders.change(place(member.channel, layer), by);
         }
     }
 
@@ -146,20 +148,23 @@ impl LinkTitle {
     }
 
     pub fn own(&self) -> (TitleUsage, Claims) {
+        let mut flowing = Opening::default();
+        for (channel, layer) in places(&self.flowing) {
+            flowing[channel] = layer + 1;
+        }
         let usage = TitleUsage {
             crowd: self.crowd,
             by_unicast: self.by_unicast,
             wanted: self.wanted.most(),
-            flowing: self.flowing.each_ref().map(Tally::most),
+            flowing,
             lines_bps: self.lines_bps,
         };
         let mut claims = self.claims.clone();
         claims.open_now = self.open() & LayerSet::first(usage.wanted);
         claims.open = self.chosen & LayerSet::first(usage.wanted);
-        for (place, _) in self.holders.iter() {
-            let channel = usize::from(place) / MAX_LAYERS;
+        for (channel, layer) in places(&self.holders) {
             claims.held.resize(channel + 1, LayerSet::NONE);
-            claims.held[channel] = claims.held[channel].with(place % MAX_LAYERS as u8);
+            claims.held[channel] = claims.held[channel].with(layer);
         }
         (usage, claims)
     }
@@ -172,4 +177,14 @@ impl LinkTitle {
         }
         Demand { cost: self.cost.clone(), usage, claims }
     }
+}
+
+/// The bucket for a layer of a channel.
+fn place(channel: u8, layer: LayerIndex) -> u8 {
+    channel * MAX_LAYERS as u8 + layer
+}
+
+/// The channel and the layer of each such bucket that has something, in order.
+fn places(counts: &Histogram) -> impl Iterator<Item = (usize, LayerIndex)> {
+    counts.iter().map(|(place, _)| (usize::from(place) / MAX_LAYERS, place % MAX_LAYERS as u8))
 }

@@ -44,8 +44,8 @@ mod word;
 
 pub(crate) use attachment::{Attachment, Needs, Reception, Relayed};
 pub(crate) use branch::Branch;
+pub(crate) use claims::Claim;
 pub use claims::Claims;
-pub(crate) use claims::{Claim, Lines};
 pub use division::{Division, Opening, Supply, divide};
 pub(crate) use home::EdgeLoads;
 pub use home::Homes;

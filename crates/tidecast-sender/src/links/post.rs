@@ -17,6 +17,8 @@ use super::item::LinkItem;
 const ITEMS: (f64, f64) = (6000.0, 500.0);
 /// Of those, so many a second may be for all the edges without need.
 const SPARE_ITEMS: f64 = 1500.0;
+/// With more other edges than this, both rates are lower, so that what an edge hears does not grow with the fleet.
+const PEERS: f64 = 16.0;
 /// Words that can wait take this share at most, so that news has the rest.
 const ROUTINE_SHARE: f64 = 0.6;
 /// A busy link is told of this many times as often as an idle one, when neither can be at every review.
@@ -40,25 +42,28 @@ pub(crate) struct Letters {
 pub(super) struct Post {
     pub letters: Letters,
     filled: Time,
+    /// The share of the usual rates that a fleet of this size can have.
+    scale: f64,
     /// How many more items may go to all the edges without need.
     spare: f64,
     /// How many may go to any one edge at this time.
     most: f64,
     /// The items that it would take to tell of every link, for all the edges and for each one.
-    round: (usize, BTreeMap<EdgeId, usize>),
+    round: (isize, BTreeMap<EdgeId, isize>),
     /// The least time between two words on an idle link.
     pub gap: Duration,
 }
 
 impl Post {
-    pub fn begin(&mut self, now: Time) {
+    pub fn begin(&mut self, now: Time, edges: usize) {
+        self.scale = (PEERS / edges.saturating_sub(1) as f64).min(1.0);
         let elapsed = (now - std::mem::replace(&mut self.filled, now)).as_secs_f64();
-        self.most = (ITEMS.0 * elapsed).min(ITEMS.1);
-        self.spare = (self.spare + SPARE_ITEMS * elapsed).min(self.most / 2.0);
+        self.most = (self.scale * ITEMS.0 * elapsed).min(ITEMS.1);
+        self.spare = (self.spare + self.scale * SPARE_ITEMS * elapsed).min(self.most / 2.0);
     }
 
-    /// Counts a link's word towards the next [`Self::gap`].
-    pub fn plan(&mut self, audience: &Audience, items: usize) {
+    /// Counts a link's word towards the next [`Self::gap`], or takes it back if `items` is negative.
+    pub fn plan(&mut self, audience: &Audience, items: isize) {
         match audience {
             Audience::All => self.round.0 += items,
             Audience::Only(edges) => {
@@ -69,9 +74,9 @@ impl Post {
 
     /// Sets [`Self::gap`] by what has been planned.
     pub fn end_round(&mut self) {
-        let (for_all, for_one) = std::mem::take(&mut self.round);
-        let items = for_all + for_one.into_values().max().unwrap_or(0);
-        self.gap = Duration::from_secs_f64(items as f64 / (ROUTINE_SHARE * ITEMS.0));
+        let (for_all, for_one) = &self.round;
+        let items = for_all + for_one.values().max().unwrap_or(&0);
+        self.gap = Duration::from_secs_f64(items as f64 / (ROUTINE_SHARE * self.scale * ITEMS.0));
     }
 
     pub fn has_room(&self, audience: &Audience) -> bool {
@@ -101,5 +106,30 @@ impl Post {
                 }
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The items that one edge hears from all the others in a second, if each has more to say than fits.
+    fn heard(edges: usize) -> usize {
+        let mut post = Post::default();
+        for run in 1..=20 {
+            post.begin(Time(Duration::from_millis(50 * run)), edges);
+            let earlier = std::mem::take(&mut post.letters.for_all);
+            while post.has_room(&Audience::All) {
+                post.send(&Audience::All, &[LinkItem::default()]);
+            }
+            post.letters.for_all.extend(earlier);
+        }
+        (edges - 1) * post.letters.for_all.len()
+    }
+
+    #[test]
+    fn an_edge_of_a_large_fleet_hears_no_more_than_one_of_seventeen() {
+        assert_eq!(heard(17), 96_000);
+        assert!((90_000..98_000).contains(&heard(72)), "{}", heard(72));
     }
 }

@@ -32,6 +32,9 @@ pub(crate) struct LinkReview {
     table: Arc<LinkTable>,
     /// The title that each number in a heartbeat stands for, as of the last run.
     titles: BTreeMap<u32, Arc<Title>>,
+    /// What each link that has consoles here cost at its last review, and the sum of those.
+    burdens: Vec<Option<Burden>>,
+    workload: Workload,
     pace: Pace,
     /// When that was last worked out.
     paced: Time,
@@ -40,11 +43,19 @@ pub(crate) struct LinkReview {
     next: LinkIndex,
 }
 
+/// What it takes to follow one link, and to tell of it.
+struct Burden {
+    workload: Workload,
+    audience: Option<Audience>,
+    items: isize,
+}
+
 impl LinkReview {
     /// Starts on `table`, until the log has a map.
     pub fn new(me: EdgeId, table: Arc<LinkTable>) -> Self {
-        let (titles, pace, paced, post, next) = Default::default();
-        Self { me, table, titles, pace, paced, post, next }
+        let (titles, workload, pace, paced, post, next) = Default::default();
+        let burdens = table.map.indices().map(|_| None).collect();
+        Self { me, table, titles, burdens, workload, pace, paced, post, next }
     }
 
     pub fn table(&self) -> Arc<LinkTable> {
@@ -66,8 +77,14 @@ impl LinkReview {
         if let Some(((_, usage), cost)) = item.title.zip(cost.as_ref()) {
             state.hear_title(now..next_due, from, cost, (usage, item.claims.unwrap_or_default()));
         }
-        if let Some(((branch, _, sample), title)) = item.sample.zip(cost) {
-            state.hear_sample(now, Testimony { branch: Branch(branch), title, sample }, false);
+        drop(state);
+        if let Some(((branch, _, sample), title)) = item.sample.map(|it| *it).zip(cost) {
+            self.table.hear_sample(
+                now,
+                item.link,
+                Testimony { branch: Branch(branch), title, sample },
+                false,
+            );
         }
     }
 
@@ -75,10 +92,10 @@ impl LinkReview {
     /// An edge that is not `in_touch` can't tell what has become of the others, so it forgets none.
     pub fn run(&mut self, Moment { now, catalogue, .. }: Moment<'_>, in_touch: bool) -> Letters {
         self.follow(now, catalogue);
-        let (table, mut workload, mut put_off) = (self.table.clone(), Workload::default(), None);
-        let (is_planning, end) = (now - self.paced >= IDLE_REVIEW, table.map.indices().end);
-        self.post.begin(now);
-        for link in (self.next..end).chain(0..end.min(self.next)).filter(|it| table.is_awake(*it)) {
+        let (table, mut put_off) = (self.table.clone(), None);
+        let end = table.map.indices().end;
+        self.post.begin(now, catalogue.edges.len());
+        for link in table.due(now, (self.next..end).chain(0..end.min(self.next))) {
             let _span = tracing::debug_span!("review", edge = self.me.0, link).entered();
             let mut state = table.state(link);
             let has_samples = state.has_new_samples();
@@ -87,34 +104,58 @@ impl LinkReview {
                 read_samples(&table, link, now);
                 state = table.state(link);
             }
-            state.pace = self.pace;
-            let reviewed = state.review(now, in_touch, has_samples);
+            state.pace = self.pace_of(link);
+            if state.review(now, in_touch, has_samples) == Reviewed::Divided {
+                tracing::debug!(?now, status = ?state.status(&table.map.link(link).name, &Default::default(), None), "reviewed a link");
+                self.bear(link, self.burden(link, &state, catalogue));
+                state.pace = self.pace_of(link);
+            }
             if state.take_news() {
                 table.note_news(link);
             }
-            if reviewed == Reviewed::Divided {
-                tracing::debug!(?now, status = ?state.status(&table.map.link(link).name, &Default::default(), None), "reviewed a link");
-            }
-            if state.owes_word() && !self.tell(now, (link, &mut state), catalogue) {
+            let gap = self.post.gap / tellings(&state);
+            if state.owes_word() && !self.tell(now, (link, &mut state), gap, catalogue) {
                 put_off.get_or_insert(link);
             }
-            if is_planning && state.has_consoles() {
-                workload.add(state.workload());
-                let tellings = if state.is_busy() { BUSY_TELLINGS } else { 1 };
-                let items = tellings as usize * state.items();
-                self.audience(link, &state, catalogue).inspect(|it| self.post.plan(it, items));
-            }
-            if state.is_dormant(now) {
-                table.put_to_sleep(link, state);
-            }
+            let next = (!state.is_dormant(now)).then(|| state.next_look(now, gap));
+            table.plan_look(link, next, &state);
         }
         self.next = put_off.unwrap_or(0);
-        if is_planning {
-            (self.pace, self.paced) = (workload.pace(), now);
+        if now - self.paced >= IDLE_REVIEW {
+            (self.pace, self.paced) = (self.workload.pace(), now);
             self.post.end_round();
             table.drop_unused_costs();
         }
         std::mem::take(&mut self.post.letters)
+    }
+
+    /// Only a review leads to a word, so a link that others hear of rests no longer than they expect to wait.
+    fn pace_of(&self, link: LinkIndex) -> Pace {
+        match &self.burdens[link as usize] {
+            Some(Burden { audience: Some(_), .. }) => {
+                Pace { rest: self.pace.rest.min(self.post.gap), ..self.pace }
+            }
+            _ => self.pace,
+        }
+    }
+
+    fn burden(&self, link: LinkIndex, state: &LinkState, catalogue: &Catalogue) -> Option<Burden> {
+        state.has_consoles().then(|| Burden {
+            workload: state.workload(),
+            audience: self.audience(link, state, catalogue),
+            items: tellings(state) as isize * state.items() as isize,
+        })
+    }
+
+    fn bear(&mut self, link: LinkIndex, burden: Option<Burden>) {
+        if let Some(Burden { workload, audience, items }) = &burden {
+            self.workload.add(*workload);
+            audience.iter().for_each(|it| self.post.plan(it, *items));
+        }
+        if let Some(last) = std::mem::replace(&mut self.burdens[link as usize], burden) {
+            self.workload.remove(last.workload);
+            last.audience.iter().for_each(|it| self.post.plan(it, -last.items));
+        }
     }
 
     /// Tells of a link if that is due. Returns false if it had no room to.
@@ -122,14 +163,14 @@ impl LinkReview {
         &mut self,
         now: Time,
         (link, state): (LinkIndex, &mut LinkState),
+        gap: Duration,
         catalogue: &Catalogue,
     ) -> bool {
-        let gap = self.post.gap / if state.is_busy() { BUSY_TELLINGS } else { 1 };
         let Some(mut audience) = self.audience(link, state, catalogue) else {
             state.pass_over_word();
             return true;
         };
-        if !state.is_word_due(now, gap) {
+        if now < state.word_due(gap) {
             return true;
         }
         let is_forgotten = state.introduced.is_none_or(|at| now - at > REINTRODUCTION);
@@ -156,7 +197,7 @@ impl LinkReview {
             ..about.clone()
         }));
         items.extend(samples.into_iter().map(|Testimony { branch, title, sample }| LinkItem {
-            sample: Some((branch.0, title.key.0, sample)),
+            sample: Some((branch.0, title.key.0, sample).into()),
             ..about.clone()
         }));
         self.post.send(&audience, &items);
@@ -190,6 +231,8 @@ impl LinkReview {
     fn follow(&mut self, now: Time, catalogue: &Catalogue) {
         let current = self.table.map.digest();
         if let Some(map) = catalogue.network.as_ref().filter(|map| map.digest() != current) {
+            self.table.map.indices().for_each(|link| self.bear(link, None));
+            self.burdens.resize_with(map.indices().len(), || None);
             self.table = Arc::new(self.table.succeeded_by(now, map.clone()));
         }
         let titles = catalogue.titles.values();
@@ -202,16 +245,15 @@ impl LinkReview {
     }
 }
 
+/// How many words a link has for each of an idle one's.
+fn tellings(state: &LinkState) -> u32 {
+    if state.is_busy() { BUSY_TELLINGS } else { 1 }
+}
+
 /// Reads a link's new samples, and passes what they have in common to its parent.
 fn read_samples(table: &LinkTable, link: LinkIndex, now: Time) {
     let above = table.map.path(link).skip(1).filter_map(|it| table.state(it).part(now));
     let lost_above = above.map(|it| it.loss).fold(0.0, f64::max);
     let common = table.state(link).read_samples(now, lost_above);
-    if let Some((parent, branch)) =
-        table.map.link(link).parent.zip(table.witness_branches[link as usize])
-    {
-        for testimony in common {
-            table.state(parent).hear_sample(now, Testimony { branch, ..testimony }, true);
-        }
-    }
+    common.into_iter().for_each(|testimony| table.pass_up(now, link, testimony));
 }

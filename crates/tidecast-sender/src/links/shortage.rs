@@ -139,8 +139,8 @@ mod tests {
         let (layout, mut claims) =
             (Layout::new(ObjectId([1; 32]), 1 << 26, 14).unwrap(), Claims::default());
         for &bps in lines_bps {
-            let lines = Lines { slowest_bps: bps, fastest_bps: bps, fastest_found_bps: None };
-            let claim = Claim::new(None, &layout, (0, false), lines);
+            let lines = Lines { slowest_bps: bps, fastest_bps: bps };
+            let claim = Claim::new(None, &layout, (0, false), lines, || None);
             claims.change(&Member { claim, ..Member::default() }, 1);
         }
         let usage = TitleUsage { crowd: lines_bps.len() as u32, wanted: 8, ..Default::default() };

@@ -1,8 +1,9 @@
 //! An edge's state for every link of one map.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::iter::successors;
 use std::net::IpAddr;
-use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
 
 use tidecast_wire::catalogue::{Stack, Title};
@@ -20,12 +21,16 @@ use super::outcomes::Outcomes;
 use super::placement::Placement;
 use super::status::LinkStatus;
 use super::title_cost::{CostKey, TitleCost};
+use super::witnesses::Testimony;
 use crate::base::lock::lock;
 use crate::census::Census;
 
 /// A channel with members on both stacks crosses a link twice. So to a link, a title on the added
 /// stack is another title, whose number has this bit set.
 pub(super) const ADDED_IPV6: u32 = 1 << 31;
+
+/// The next look at a link that has nothing to review. An edge has consoles below few of a large map's.
+const NEVER: u64 = u64::MAX;
 
 /// Session tables and the channel sender share it. A new map gets a new table.
 pub(crate) struct LinkTable {
@@ -38,9 +43,10 @@ pub(crate) struct LinkTable {
     states: Vec<Mutex<LinkState>>,
     /// How often each link has had [news](LinkState::take_news). Every console is looked at twice a
     /// second, and this spares it the locks, which for the upper links all threads would contend for.
-    versions: Vec<AtomicU32>,
-    /// Which links have anything to review. An edge has consoles below few of a large map's.
-    awake: Vec<AtomicBool>,
+    /// Each has its link's parent beside it, since the map is too large to stay in cache.
+    versions: Vec<(AtomicU32, Option<LinkIndex>)>,
+    /// When each link next needs a look, in microseconds, so that the rest stay out of the worker's cache.
+    looks: Vec<AtomicU64>,
     costs: Mutex<BTreeMap<CostKey, Arc<TitleCost>>>,
 }
 
@@ -90,7 +96,7 @@ impl LinkTable {
                 rate_bps: map.link(index).rate_bps,
                 has_multicast: map.gets_channels(index),
                 is_access: !parents.contains(&index),
-                keeps_layers: false,
+                ..Supply::default()
             };
             Mutex::new(LinkState::new(
                 supply,
@@ -98,14 +104,14 @@ impl LinkTable {
                 map.description().slowest_line_bps,
             ))
         });
-        let versions = map.indices().map(|_| AtomicU32::new(0)).collect();
+        let versions = map.indices().map(|it| (AtomicU32::new(0), map.link(it).parent)).collect();
         Self {
             homes: Homes::new(&map),
             placement: Placement::new(map.clone()),
             witness_branches: Branch::of_witnesses(&map),
             states: states.collect(),
             versions,
-            awake: map.indices().map(|_| AtomicBool::new(false)).collect(),
+            looks: map.indices().map(|_| AtomicU64::new(NEVER)).collect(),
             costs: Mutex::default(),
             map,
         }
@@ -167,14 +173,17 @@ impl LinkTable {
         self.homes.better_edge(self.link_of(address), loads)
     }
 
-    /// What is known of the lines below a link.
-    pub fn lines(&self, link: LinkIndex) -> Lines {
+    pub fn lines(&self) -> Lines {
         let on_sale = self.map.description();
         Lines {
             slowest_bps: on_sale.slowest_line_bps as f64,
             fastest_bps: on_sale.fastest_line_bps as f64,
-            fastest_found_bps: self.state(link).fastest_line_bps(),
         }
+    }
+
+    /// The fastest line that a console below a link has found.
+    pub fn fastest_line_bps(&self, link: LinkIndex) -> Option<f64> {
+        self.state(link).fastest_line_bps()
     }
 
     /// Whether the links to an address have room for a handshake.
@@ -194,6 +203,25 @@ impl LinkTable {
         path.for_each(|link| self.state(link).charge_handshake(now));
     }
 
+    pub(super) fn hear_sample(
+        &self,
+        now: Time,
+        link: LinkIndex,
+        testimony: Testimony,
+        is_own: bool,
+    ) {
+        let common = self.wake(link).hear_sample(now, testimony, is_own);
+        common.into_iter().for_each(|common| self.pass_up(now, link, common));
+    }
+
+    /// Gives a link's parent what its witnesses have in common, if it is a witness of that.
+    pub(super) fn pass_up(&self, now: Time, link: LinkIndex, common: Testimony) {
+        let branch = self.witness_branches[link as usize];
+        if let Some((parent, branch)) = self.map.link(link).parent.zip(branch) {
+            self.hear_sample(now, parent, Testimony { branch, ..common }, true);
+        }
+    }
+
     pub(super) fn state(&self, index: LinkIndex) -> MutexGuard<'_, LinkState> {
         lock(&self.states[index as usize])
     }
@@ -201,33 +229,47 @@ impl LinkTable {
     /// The same, for a change that a review must see.
     pub(super) fn wake(&self, index: LinkIndex) -> MutexGuard<'_, LinkState> {
         let state = self.state(index);
-        if !self.is_awake(index) {
-            self.awake[index as usize].store(true, Relaxed);
-        }
+        self.plan_look(index, Some(Time::default()), &state);
         state
     }
 
-    /// It takes the link's lock, so that no change can come between.
-    pub(super) fn put_to_sleep(&self, index: LinkIndex, _state: MutexGuard<'_, LinkState>) {
-        self.awake[index as usize].store(false, Relaxed);
+    /// Sets when a link next needs a look, if ever. It takes the link's lock, so that no change can come between.
+    pub(super) fn plan_look(
+        &self,
+        index: LinkIndex,
+        at: Option<Time>,
+        _state: &MutexGuard<'_, LinkState>,
+    ) {
+        let (look, at) = (&self.looks[index as usize], at.map_or(NEVER, micros));
+        // A store would take the cache line from every other thread.
+        if look.load(Relaxed) != at {
+            look.store(at, Relaxed);
+        }
     }
 
-    pub(super) fn is_awake(&self, index: LinkIndex) -> bool {
-        self.awake[index as usize].load(Relaxed)
+    /// Those of these links that need a look now.
+    pub(super) fn due(
+        &self,
+        now: Time,
+        links: impl Iterator<Item = LinkIndex>,
+    ) -> impl Iterator<Item = LinkIndex> {
+        let now = micros(now);
+        links.filter(move |link| self.looks[*link as usize].load(Relaxed) <= now)
     }
 
-    pub(super) fn version(&self, index: LinkIndex) -> u32 {
-        self.versions[index as usize].load(Relaxed)
+    fn is_awake(&self, index: LinkIndex) -> bool {
+        self.looks[index as usize].load(Relaxed) != NEVER
     }
 
     /// Changes whenever a link, or one above it, has news.
     pub fn path_version(&self, index: LinkIndex) -> Option<u32> {
-        let versions = self.has(index).then(|| self.map.path(index).map(|link| self.version(link)));
-        Some(versions?.fold(0, u32::wrapping_add))
+        let own = self.versions.get(index as usize)?;
+        let path = successors(Some(own), |(_, parent)| Some(&self.versions[(*parent)? as usize]));
+        Some(path.map(|(version, _)| version.load(Relaxed)).fold(0, u32::wrapping_add))
     }
 
     pub(super) fn note_news(&self, index: LinkIndex) {
-        self.versions[index as usize].fetch_add(1, Relaxed);
+        self.versions[index as usize].0.fetch_add(1, Relaxed);
     }
 
     pub(super) fn has(&self, index: LinkIndex) -> bool {
@@ -250,4 +292,8 @@ impl LinkTable {
     pub(super) fn drop_unused_costs(&self) {
         lock(&self.costs).retain(|_, cost| Arc::strong_count(cost) > 1);
     }
+}
+
+fn micros(time: Time) -> u64 {
+    time.0.as_micros() as u64
 }

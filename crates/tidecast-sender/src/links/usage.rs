@@ -76,6 +76,16 @@ pub struct TitleUsage {
 }
 
 impl LinkUsage {
+    /// The part of its demand that is of consoles which get nothing from channels.
+    pub(super) fn relying_bps(&self) -> u64 {
+        (self.demand_bps as f64 * f64::from(self.relying) / f64::from(self.fetching.max(1))) as u64
+    }
+
+    /// What a link at rest must be divided anew for, if it changes.
+    pub(super) fn gist(&self) -> impl PartialEq + use<> {
+        (self.consoles, self.fetching, self.relying, self.demand_bps.checked_ilog2(), self.deaf)
+    }
+
     pub(super) fn add(&mut self, other: &Self) {
         self.combine(other, u32::saturating_add, u64::saturating_add);
     }
@@ -105,6 +115,11 @@ impl LinkUsage {
 }
 
 impl TitleUsage {
+    /// What a link at rest must be divided anew for, if it changes.
+    pub(super) fn gist(&self) -> impl PartialEq + use<> {
+        (self.wanted, self.flowing, self.by_unicast)
+    }
+
     /// Adds other consoles' usage.
     pub fn add(&mut self, other: &Self) {
         self.crowd = self.crowd.saturating_add(other.crowd);

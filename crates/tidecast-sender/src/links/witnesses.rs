@@ -7,18 +7,20 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidecast_wire::crowding::Sample;
+use tidecast_wire::crowding::{LATEST_SLOTS, SLOT, Sample};
 use tidecast_wire::time::Time;
 
 use super::branch::Branch;
 use super::title_cost::TitleCost;
 
 /// An access link has between so many witnesses and twice as many, if it has the consoles.
-const WITNESSES: u32 = 8;
+pub(super) const WITNESSES: u32 = 8;
 /// So many samples of each are kept, which bounds what a flood of them costs.
 const KEPT: usize = 4;
 /// A sample says nothing of the link after this long.
 const LIFE: Duration = Duration::from_millis(1500);
+/// A late one is kept until the other witnesses have reported too.
+const LATE_LIFE: Duration = SLOT.saturating_mul(LATEST_SLOTS as u32);
 
 /// Whether a console that has drawn this lot is a witness, among so many.
 pub(super) fn is_witness(lot: u32, consoles: u32) -> bool {
@@ -74,10 +76,11 @@ impl Samples {
         self.has_news
     }
 
-    /// Forgets those that are too old, and returns whether any has come since the last call.
-    pub fn review(&mut self, now: Time) -> bool {
-        self.entries.retain(|it| now - it.heard < LIFE);
-        std::mem::take(&mut self.has_news)
+    /// Forgets those that are too old, and takes the rest as read.
+    pub fn review(&mut self, now: Time) {
+        let life = |it: &Entry| if it.testimony.sample.is_late { LATE_LIFE } else { LIFE };
+        self.entries.retain(|it| now - it.heard < life(it));
+        self.has_news = false;
     }
 
     /// The earliest first.

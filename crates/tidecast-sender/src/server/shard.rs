@@ -17,7 +17,7 @@ use tidecast_wire::refusal::Refusal;
 use tidecast_wire::time::Time;
 
 use super::connection_table::ConnectionTable;
-use super::handshake_queue::HandshakeQueue;
+use super::handshake_queue::{HandshakeQueue, Queued};
 use super::host::{Activity, Host, Hosted};
 use crate::base::blocks::Blocks;
 use crate::base::moment::Moment;
@@ -38,6 +38,9 @@ const BARE_REFUSAL_COST: (Duration, Duration) =
     (Duration::from_millis(1), Duration::from_millis(250));
 /// The most key passes that wait for the next turn, and the most probes. A turn seldom reads half as many datagrams.
 const MAX_PASSES: usize = 2048;
+/// A full shard drops a pass that has waited this long. Its holder has asked another edge by then, and a fleet that
+/// answered each of its tries would stay late.
+const STALE_PASS: Duration = Duration::from_millis(300);
 /// A relay's handshake is taken this often however busy the shard is, with bursts of up to the second. Without its
 /// lease a relay serves nobody.
 const RELAY_COST: (Duration, Duration) = (Duration::from_millis(5), Duration::from_millis(500));
@@ -74,7 +77,7 @@ pub struct Server<S = SessionTable> {
     relays: [Pacer; 2],
     newcomers: HandshakeQueue,
     shard: usize,
-    passes: Vec<(SocketAddr, Vec<u8>)>,
+    passes: Vec<Queued>,
     /// These wait for the next turn too, since a thread that was paused knows nothing of its fleet until then. Each
     /// says whether there was time to read it.
     probes: Vec<(SocketAddr, Probe, bool)>,
@@ -159,7 +162,7 @@ impl<S: Service> Server<S> {
     ) {
         self.last_arrival = self.last_arrival.max(arrived);
         if key_pass::is_request(datagram) {
-            return self.take_pass(from, datagram);
+            return self.take_pass(arrived, from, datagram);
         }
         if is_from_newcomer(datagram) && !self.sessions.hear_newcomer(arrived) {
             return self.shared.stats.dropped_datagrams.add(1);
@@ -189,9 +192,9 @@ impl<S: Service> Server<S> {
         host: &mut dyn Host,
     ) {
         self.last_arrival = self.last_arrival.max(arrived);
-        // An answer costs little more than a refusal, and keeps a member on its channel.
+        // Its holder may have no other edge, so it waits longer than most.
         if key_pass::is_request(datagram) {
-            return self.take_pass(from, datagram);
+            return self.take_pass(arrived, from, datagram);
         }
         if is_from_newcomer(datagram) && datagram.len() >= HANDSHAKE_BYTES {
             // Even to refuse a handshake takes its keys, and the console also sends probes.
@@ -232,8 +235,11 @@ impl<S: Service> Server<S> {
         {
             self.route(arrived, (from, &datagram), Welcome::IfRoom, host);
         }
-        for (from, datagram) in std::mem::take(&mut self.passes) {
-            self.answer_pass(moment, (from, &datagram), blocks, host);
+        for (arrived, from, datagram) in std::mem::take(&mut self.passes) {
+            match self.sessions.is_strained() && moment.now - arrived > STALE_PASS {
+                true => self.shared.stats.dropped_datagrams.add(1),
+                false => self.answer_pass(moment, (from, &datagram), blocks, host),
+            }
         }
         for (from, probe, is_fresh) in std::mem::take(&mut self.probes) {
             let availability = self.availability(moment, (from, probe, is_fresh), host);
@@ -376,11 +382,11 @@ impl<S: Service> Server<S> {
         waiting_list.turn_away(moment.now, probe, self.shard, gap)
     }
 
-    fn take_pass(&mut self, from: SocketAddr, datagram: &[u8]) {
+    fn take_pass(&mut self, arrived: Time, from: SocketAddr, datagram: &[u8]) {
         // One that fails is answered as a probe, so it must be as long as that answer.
         let is_sized = (PROBE.len()..HANDSHAKE_BYTES).contains(&datagram.len());
         if self.passes.len() < MAX_PASSES && is_sized {
-            self.passes.push((from, datagram.to_vec()));
+            self.passes.push((arrived, from, datagram.to_vec()));
         } else {
             self.shared.stats.dropped_datagrams.add(1);
         }

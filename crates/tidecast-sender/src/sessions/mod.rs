@@ -20,6 +20,7 @@ mod lateness;
 mod listed_relays;
 mod lull;
 mod outage;
+mod overload;
 mod pass_holders;
 mod pass_pacers;
 mod progress;

@@ -259,7 +259,8 @@ impl PassHolders {
         }
     }
 
-    /// Judges another token. The old one may have lapsed, so the pass only shows whose the new one must be.
+    /// Judges another token. The old one may have lapsed, so the pass only shows whose the new one must be. Any
+    /// refusal is of the new one, which may be another player's.
     fn renew_token(
         &mut self,
         call: Call<'_>,
@@ -268,9 +269,6 @@ impl PassHolders {
     ) -> Result<(), Refusal> {
         let Call { request: KeyRequest { terms, .. }, from, context, connections } = call;
         let Context { moment: Moment { now, catalogue, .. }, time, .. } = context;
-        if catalogue.revoked.contains(&terms.console) {
-            return Err(Refusal::Revoked);
-        }
         let token = match self.tokens.add(&call.visit_id(), piece) {
             Ok(token) => token,
             Err(has) => {
@@ -291,6 +289,9 @@ impl PassHolders {
             }
             // It may be good for a hello, so there is no verdict on it.
             Ok(None) => {}
+            Err(Refusal::Revoked) if catalogue.revoked.contains(&terms.console) => {
+                return Err(Refusal::Revoked);
+            }
             Err(reason) => {
                 let mark = token_mark(&token);
                 messages.add(&ToConsole::Own(Notice::RenewalRefused { mark, reason }));

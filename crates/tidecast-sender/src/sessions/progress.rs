@@ -7,11 +7,12 @@ use tidecast_wire::crowding::PathReport;
 use tidecast_wire::layer_set::LayerSet;
 use tidecast_wire::layout::Layout;
 use tidecast_wire::message::{CALM_REPORTS, Measurements, PROMPT_REPORTS, Reported};
+use tidecast_wire::network_map::LinkIndex;
 use tidecast_wire::time::Time;
 
 use crate::base::tuning::SMALL_FETCH_BLOCKS;
 use crate::census::Bytes;
-use crate::links::{Claim, Lines, Reception};
+use crate::links::{Claim, LinkTable, Reception};
 
 /// A console that gets little multicast tries it again now and then, and is judged over this long.
 const MEMORY: Duration = Duration::from_secs(30);
@@ -75,9 +76,13 @@ impl Progress {
             return self.since_earlier(layout);
         };
         let (by_channels, by_unicast) = self.since(old.channel_packets, old.unicast_bytes, layout);
-        let bits = 8.0 * (by_channels as f64 + by_unicast as f64);
-        self.rate_bps = (bits / elapsed.max(PROMPT_REPORTS).as_secs_f64()) as u64;
-        self.unicast_bps = (self.rate_bps as f64 * 8.0 * by_unicast as f64 / bits.max(1.0)) as u64;
+        // Reports that come close together are too short a measure, so the last rate fills in the rest.
+        let span = elapsed.max(PROMPT_REPORTS).as_secs_f64();
+        let rate = |bytes: f64, last_bps: u64| {
+            ((8.0 * bytes + last_bps as f64 * (span - elapsed.as_secs_f64())) / span) as u64
+        };
+        self.rate_bps = rate(by_channels as f64 + by_unicast as f64, self.rate_bps);
+        self.unicast_bps = rate(by_unicast as f64, self.unicast_bps);
         let kept = (-elapsed.div_duration_f64(MEMORY)).exp();
         let [channels, unicast] = &mut self.recent_bytes;
         (*channels, *unicast) =
@@ -133,16 +138,19 @@ impl Progress {
 
     /// What still holds of its last report on its path.
     pub fn path(&self) -> PathReport {
-        PathReport { held: self.held, ..self.latest().0.path }
+        let path = self.latest().0.path;
+        // A home that gets no packet sends no sample, which would pass for calm.
+        PathReport { held: self.held, is_sampling: path.is_sampling && !self.is_silent(), ..path }
     }
 
     /// Its claim on a full link, if it has one of these lines.
-    pub fn claim(&self, layout: &Layout, lines: Lines) -> Claim {
+    pub fn claim(&self, layout: &Layout, links: &LinkTable, link: LinkIndex) -> Claim {
         Claim::new(
             self.latest.as_ref(),
             layout,
             (self.line_bps().unwrap_or(0), self.has_ever_found_line),
-            lines,
+            links.lines(),
+            || links.fastest_line_bps(link),
         )
     }
 
@@ -165,5 +173,24 @@ impl Progress {
     /// The latest report, and when it came.
     pub fn latest(&self) -> (Measurements, Time) {
         (self.latest.unwrap_or_default(), self.at)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidecast_wire::ids::ObjectId;
+
+    use super::*;
+
+    #[test]
+    fn reports_that_come_close_together_show_the_true_rate() {
+        let layout = Layout::new(ObjectId([1; 32]), 1 << 30, 14).unwrap();
+        let mut progress = Progress::new(Time::default());
+        for elapsed_ms in [2000, 2500, 3000, 3750] {
+            let unicast_bytes = 1000 * elapsed_ms;
+            let report = Measurements { elapsed_ms, unicast_bytes, ..Measurements::default() };
+            progress.report(Time(Duration::from_millis(elapsed_ms)), report, &layout, 0);
+            assert_eq!(progress.unicast_bps, 8_000_000);
+        }
     }
 }

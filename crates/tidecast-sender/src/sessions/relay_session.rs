@@ -31,8 +31,10 @@ const REPORT_BURST: Duration = Duration::from_secs(10);
 /// Among a thousand relays some news is always fresh, so a console's are looked at no more often
 /// than this, unless it is taking blocks from its edge for want of one.
 const RECHECK: Duration = Duration::from_secs(2);
-/// A console whose share has fallen is asked to renew its ticket, once that is this old.
+/// A console whose share has changed is asked to renew its ticket, once that is this old.
 const EARLIEST_RENEWAL: Duration = Duration::from_millis(750);
+/// A share that has grown must let it take this many times as much.
+const WORTH_RENEWING: f64 = 1.1;
 
 /// A relay that reports to this edge.
 pub(super) struct RelaySession {
@@ -176,17 +178,18 @@ impl NearRelays {
         self.in_use.map(|(link, _)| link)
     }
 
-    /// Asks for a renewal if its ticket lets the console take so much that a link would overflow.
+    /// Asks for a renewal if its ticket lets the console take so much that a link would overflow, or far less than it could.
     pub fn follow_share(&mut self, now: Time, attachment: &Attachment, tell: Tell<'_>) {
         let Some((link, _)) = self.in_use.filter(|(_, asked)| now - *asked >= EARLIEST_RENEWAL)
         else {
             return;
         };
-        let is_too_much = |given_bps: &mut u64| {
-            let taken_bps = attachment.relayed_demand_bps().min(*given_bps);
-            LINK_FILL * taken_bps as f64 > attachment.relay_share_bps(link) as f64
+        let is_far_off = |given_bps: &mut u64| {
+            let [taken, due] = [*given_bps, attachment.relay_share_bps(link)]
+                .map(|bps| bps.min(attachment.relayed_demand_bps()) as f64);
+            LINK_FILL * taken > due || due > WORTH_RENEWING * taken
         };
-        if self.share_bps.take_if(is_too_much).is_some() {
+        if self.share_bps.take_if(is_far_off).is_some() {
             tell(ToConsole::Own(Notice::Relay(RelayNotice::Renew)));
         }
     }

@@ -1,6 +1,7 @@
 //! One admitted console: its requests, and the limits on them.
 
 mod allowance;
+mod moves;
 mod outcome;
 mod passes;
 mod requests;
@@ -13,13 +14,14 @@ use std::time::Duration;
 
 use tidecast_wire::catalogue::{KEY_LEAD, Stack};
 use tidecast_wire::crowding::LinkAdvice;
+use tidecast_wire::ids::EdgeId;
 use tidecast_wire::key_pass::SealingKey;
 use tidecast_wire::message::{Notice, Offer, PROMPT_REPORTS, TOO_LONG, ToConsole};
 use tidecast_wire::pacer::Pacer;
 use tidecast_wire::processor::prefetch;
 use tidecast_wire::product::Lineage;
 use tidecast_wire::refusal::Refusal;
-use tidecast_wire::relay::RelayNotice;
+use tidecast_wire::relay::{RelayNotice, TICKET_RENEWAL};
 use tidecast_wire::time::{Time, TimeOfDay};
 use twox_hash::XxHash3_64;
 
@@ -74,8 +76,8 @@ pub(super) struct Session {
     told_advice: LinkAdvice,
     is_edge_short: bool,
     is_owed_allowance: bool,
-    /// When it was invited to another edge.
-    invited: Option<Time>,
+    /// When it was last invited to another edge, and to which.
+    invited: Option<(Time, EdgeId)>,
     joins: Pacer,
     /// The ID of the key that sealed its last pass, and the second in which that was.
     pass: Option<([u8; 4], u64)>,
@@ -123,7 +125,7 @@ impl Session {
         }
         let (stack, progress) = (moment.catalogue.stack_of(address), Progress::new(now));
         let lines = fleet_view.links.map.description();
-        let claim = progress.claim(&title.layout, links.lines(links.link_of(address)));
+        let claim = progress.claim(&title.layout, &links, links.link_of(address));
         let lot = (XxHash3_64::oneshot(identity.console.as_str().as_bytes()) >> 32) as u32;
         let needs = Needs { layers: progress.layers(), claim, lot, ..Needs::default() };
         let attachment = Attachment::new(now, links, (address, stack), title, needs);
@@ -243,6 +245,8 @@ impl Session {
         let lead = match self.key_slot() {
             _ if has_hold => KEY_LEAD,
             Some(_) => KEY_LEAD - KEY_SPREAD,
+            // Its keys go with its tickets, unless it has stopped asking for those.
+            None if self.is_relayed_in_crowd() => KEY_LEAD - KEY_SPREAD,
             None if self.contact.will_report_within(moment.now, 2 * SWEEP) => KEY_LEAD,
             None => latest + (earliest - latest).mul_f32(turn),
         };
@@ -278,14 +282,24 @@ impl Session {
         (self.slot.1 && self.contact.reports_with_keys()).then_some(self.slot.0)
     }
 
+    /// Whether it sends hardly more than it would if it held off.
+    pub fn sends_little(&self) -> bool {
+        self.slot.1 && self.fetches.is_empty()
+    }
+
+    fn is_relayed_in_crowd(&self) -> bool {
+        self.slot.1 && self.relays.link_in_use().is_some()
+    }
+
     /// Until when nothing is due to it, if it is a calm member of a crowd.
     pub fn calm_until(&self, now: Time) -> Option<Time> {
-        let is_idle = self.key_slot().is_some()
-            && self.fetches.is_empty()
-            && !self.told_advice.is_crowded
-            && self.relays.link_in_use().is_none()
-            && !self.relays.are_owed;
-        self.contact.calm_until(now).filter(|_| is_idle)
+        let has_more_due =
+            !self.fetches.is_empty() || self.told_advice.is_crowded || self.relays.are_owed;
+        let until = self.contact.calm_until(now).filter(|_| !has_more_due)?;
+        match self.is_relayed_in_crowd() {
+            true => Some(until.min(self.progress.latest().1 + TICKET_RENEWAL)),
+            false => self.key_slot().map(|_| until),
+        }
     }
 
     /// What follows a look at it. News of its links may be waiting if it has only just had some.

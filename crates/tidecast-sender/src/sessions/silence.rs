@@ -16,7 +16,8 @@ use tidecast_wire::time::Time;
 
 use super::connections::SessionId;
 use crate::base::tuning::{
-    CALL_INTERVAL, FEW, HOLD, OUTAGE_ONE_IN, OVERDUE, PATIENCE, PATIENCE_IN_OUTAGE, REMINDER, SWEEP,
+    CALL_INTERVAL, FEW, HOLD, OUTAGE_ONE_IN, OVERDUE, PATIENCE, PATIENCE_IN_OUTAGE, REMINDER,
+    SHED_BEFORE_HOLD, SWEEP,
 };
 
 /// An edge that is awake looks at each console more often than this.
@@ -40,8 +41,13 @@ pub(super) struct Contact {
     /// When the sweep last looked at it, and when that was the first look after the edge had slept.
     looked: Time,
     woke: Time,
-    /// Whether it has sent something since the last look, at a time when the edge was swamped.
-    pub sent_in_flood: bool,
+    /// How many of its packets the edge has shed since it last read a message or gave a hold.
+    shed: u8,
+    /// Whether it is to hold off at the next look, as the edge is swamped.
+    pub is_owed_hold: bool,
+    /// When it was asked to move, until it shows that it has stayed. Its silence meanwhile means that it has gone, and
+    /// that the packet which said so was shed.
+    pub sent_away: Option<Time>,
     /// The interval between reports that it says it keeps.
     expected: Duration,
     told: Time,
@@ -53,7 +59,7 @@ pub(super) struct Contact {
 impl Contact {
     pub fn new(now: Time) -> Self {
         let (told, held_until) = Default::default();
-        let (is_deaf, is_link_jammed, jammed_until, sent_in_flood, is_called) = Default::default();
+        let (is_deaf, is_link_jammed, jammed_until, is_owed_hold, is_called) = Default::default();
         Self {
             heard: now,
             is_deaf,
@@ -64,12 +70,25 @@ impl Contact {
             tripped_until: Time::default(),
             looked: now,
             woke: Time::default(),
-            sent_in_flood,
+            shed: 0,
+            is_owed_hold,
+            sent_away: None,
             expected: CALM_REPORTS,
             told,
             held_until,
             is_called,
         }
+    }
+
+    pub fn note_message(&mut self, now: Time) {
+        (self.heard, self.shed) = (now, 0);
+        self.sent_away.take_if(|at| now - *at > CALM_REPORTS);
+    }
+
+    /// Notes a packet that the edge had no time to read.
+    pub fn note_shed(&mut self, arrived: Time) {
+        (self.heard, self.shed) = (self.heard.max(arrived), (self.shed + 1) % SHED_BEFORE_HOLD);
+        self.is_owed_hold |= self.shed == 0;
     }
 
     /// Takes in how far apart it says its reports will be.
@@ -121,7 +140,7 @@ impl Contact {
 
     /// When its next report is due, if it shows no sign of trouble.
     pub fn calm_until(&self, now: Time) -> Option<Time> {
-        let is_troubled = self.is_link_jammed || self.shows_jam(now) || self.was_held_lately(now);
+        let is_troubled = self.is_link_jammed || self.shows_jam(now) || self.is_owed_hold;
         (!is_troubled).then_some(self.heard + self.expected)
     }
 
@@ -195,10 +214,13 @@ impl Silence {
             contact.woke = now;
         }
         let silent = contact.is_silent(now);
+        if silent && contact.sent_away.is_some() {
+            return Verdict::Close;
+        }
         let held = now < contact.held_until;
         let is_jammed =
             contact.is_link_jammed && (contact.is_deaf || silent || contact.shows_jam(now));
-        let outage = std::mem::take(&mut contact.sent_in_flood)
+        let outage = std::mem::take(&mut contact.is_owed_hold)
             || is_jammed
             || (silent && now < self.outage_until)
             || self.is_total_outage(now);
@@ -228,9 +250,9 @@ impl Silence {
         Verdict::Nothing
     }
 
-    /// Counts a calm console without a look at it, unless there is an outage. Returns whether it did.
+    /// Counts a calm console without a look at it, unless all are to hold off. Returns whether it did.
     pub fn pass_over(&mut self, now: Time) -> bool {
-        let may_pass = now >= self.outage_until;
+        let may_pass = !self.is_total_outage(now);
         self.counted.0 += usize::from(may_pass);
         may_pass
     }
@@ -369,6 +391,19 @@ mod tests {
         assert!(
             fates[2..].iter().all(|fate| fate.calls + fate.holds == 0 && fate.closed.is_none())
         );
+    }
+
+    #[test]
+    fn one_that_was_sent_away_is_forgotten_once_it_is_silent_unless_it_has_reported_since() {
+        let at = |seconds| Time(Duration::from_secs(seconds));
+        let is_closed = [1, 6].map(|reports_at| {
+            let (mut silence, mut contact) = (Silence::default(), Contact::new(at(0)));
+            contact.sent_away = Some(at(0));
+            contact.note_message(at(reports_at));
+            silence.note_outage(at(14));
+            silence.review(at(15), 0, &mut contact) == Verdict::Close
+        });
+        assert_eq!(is_closed, [true, false]);
     }
 
     #[test]

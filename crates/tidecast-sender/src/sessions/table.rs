@@ -31,6 +31,7 @@ use super::keyring::Keyrings;
 use super::listed_relays::ListedRelays;
 use super::lull::Lull;
 use super::outage::Outage;
+use super::overload::Overload;
 use super::pass_holders::PassHolders;
 use super::relay_session::RelaySession;
 use super::session::{Context, Session, answer_complaint};
@@ -40,7 +41,9 @@ use super::turns::Turns;
 use super::waiter::{Outlook, Rest, Waiter};
 use crate::base::blocks::Blocks;
 use crate::base::moment::Moment;
-use crate::base::tuning::{HELLO_PATIENCE, MESSAGES_A_TURN, SWAMPED_TURN, SWEEP, TURNS_AT_ONCE};
+use crate::base::tuning::{
+    HELLO_PATIENCE, LONG_PAUSE, MESSAGES_A_TURN, SWAMPED_TURN, SWEEP, TURNS_AT_ONCE,
+};
 use crate::channels::shared::{FleetView, SharedState};
 
 /// The time between ticks. After a handover, members that are not joined for the new sender are
@@ -74,6 +77,7 @@ pub struct SessionTable {
     /// The edges' addresses, for consoles on IPv4 and on IPv6.
     edges: [BTreeMap<EdgeId, SocketAddr>; 2],
     strain: Strain,
+    overload: Overload,
     /// When the next turn of unicast may be, while it is swamped or has a backlog.
     swamped_turn: Time,
     outlook: Outlook,
@@ -126,6 +130,7 @@ impl SessionTable {
             relays: Default::default(),
             edges: Default::default(),
             strain: Strain::None,
+            overload: Overload::default(),
             swamped_turn: Time::default(),
             outlook: Outlook::default(),
             offers: 0,
@@ -145,11 +150,14 @@ impl SessionTable {
         self.has_backlog = has_backlog;
     }
 
-    /// Notes that a console sent something that the thread had no time for. It is told to hold off.
+    /// Notes that a console sent something that the thread had no time for. It may be told to hold off.
     pub fn note_flood(&mut self, arrived: Time, session_id: SessionId) {
         if let Some(Some(Entry::Admitted(session))) = self.entries.get_mut(session_id) {
-            session.contact.sent_in_flood = true;
-            session.contact.heard = session.contact.heard.max(arrived);
+            session.contact.note_shed(arrived);
+            session.contact.is_owed_hold |= !session.sends_little();
+            if session.contact.is_owed_hold {
+                self.lulls[session_id] = Lull::default();
+            }
         }
     }
 
@@ -235,9 +243,6 @@ impl SessionTable {
         blocks: &mut dyn Blocks,
         connections: &mut dyn Connections,
     ) {
-        if self.strain == Strain::Swamped {
-            self.note_flood(moment.now, session_id);
-        }
         self.swamped_turn = self.swamped_turn - SWAMPED_TURN / MESSAGES_A_TURN;
         let context = Context {
             moment,
@@ -426,6 +431,9 @@ impl SessionTable {
     ) -> Time {
         let tick = (SWEEP / self.entries.len().max(1) as u32).clamp(*TICK.start(), *TICK.end());
         if moment.now >= self.last_sweep + tick {
+            if moment.now - self.last_sweep > LONG_PAUSE {
+                self.drop_unsent_data(connections);
+            }
             self.fleet_view = self.shared.fleet_view();
             self.outage.review(moment.now, in_service(moment, &self.fleet_view, connections));
             self.relays.follow(&moment.catalogue.network);
@@ -441,7 +449,7 @@ impl SessionTable {
         self.call_silent(moment.now, connections);
         let next_turn = match may_be_stale(&self.fleet_view, connections) {
             true => None,
-            false => self.serve_fetches(moment.now, blocks, connections),
+            false => self.serve_fetches(moment, blocks, connections),
         };
         let deadlines =
             [next_turn, self.silence.deadline(), self.give_receipts(moment.now, connections)];
@@ -486,7 +494,7 @@ impl SessionTable {
     /// never kept waiting for more than a round by those that want much. Returns when the next turn is.
     fn serve_fetches(
         &mut self,
-        now: Time,
+        moment @ Moment { now, .. }: Moment<'_>,
         blocks: &mut dyn Blocks,
         connections: &mut dyn Connections,
     ) -> Option<Time> {
@@ -499,7 +507,19 @@ impl SessionTable {
             if self.outage.has_suspended(session_id) {
                 continue;
             }
-            let again = session.serve((now, session_id), &self.shared, blocks, connections);
+            let context = Context {
+                moment,
+                shared: &self.shared,
+                fleet_view: &self.fleet_view,
+                strain: self.strain,
+                time: connections.time_of_day(),
+                sealing_keys: &self.sealing_keys,
+            };
+            let again = match session.standing(context) {
+                Ok(()) => session.serve((now, session_id), &self.shared, blocks, connections),
+                // The sweep refuses it.
+                Err(_) => now + SWEEP,
+            };
             self.queue(again, session_id);
             // A turn that sent nothing counts too, as it may have begun a read from disk.
             self.swamped_turn = now + SWAMPED_TURN;

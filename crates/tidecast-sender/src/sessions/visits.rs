@@ -11,7 +11,8 @@ use tidecast_wire::ids::ConsoleId;
 use tidecast_wire::time::Time;
 
 use super::session::{Context, Session};
-use crate::base::tuning::VISIT_SWEEP;
+use super::strain::Strain;
+use crate::base::tuning::{CROWD, LULL, VISIT_SWEEP};
 use crate::channels::shared::SharedState;
 
 /// A download's own number, and its identity. With none, it sorts before all of that number.
@@ -58,7 +59,9 @@ impl Visits {
     /// Ends the visits that have run out, and keeps the others to what their links allow. Downloads' numbers are
     /// random, so an even share of those is an even share of the visits.
     pub fn sweep(&mut self, elapsed: Duration, context: Context<'_>) {
-        let share = elapsed.div_duration_f64(VISIT_SWEEP).min(1.0) * f64::from(u32::MAX);
+        let is_crowd = context.shared.stats.pass_holders.get() >= CROWD;
+        let round = if is_crowd { LULL } else { VISIT_SWEEP };
+        let share = elapsed.div_duration_f64(round).min(1.0) * f64::from(u32::MAX);
         let (first, last) = (self.sweep_from, self.sweep_from.saturating_add(share as u32));
         self.sweep_from = last.wrapping_add(1);
         let mut over = Vec::new();
@@ -66,6 +69,8 @@ impl Visits {
         for (id, visit) in from_first.take_while(|(id, _)| id.0 <= last) {
             match &mut visit.stage {
                 _ if context.moment.now >= visit.until => over.push(id.clone()),
+                // Its next request does the same, and a full shard needs its time for those.
+                _ if context.strain >= Strain::Full => {}
                 Stage::Running(session) if session.is_superseded() => over.push(id.clone()),
                 Stage::Running(session) => session.review_visit(context),
                 Stage::Finished(_) => {}

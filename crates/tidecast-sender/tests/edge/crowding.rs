@@ -54,10 +54,11 @@ struct Trouble {
     lost: f64,
     first_bit: u32,
     queue_ms: u16,
+    is_late: bool,
 }
 
 const CALM: Option<Trouble> = None;
-const HALF: Trouble = Trouble { lost: 0.5, first_bit: 0, queue_ms: 35 };
+const HALF: Trouble = Trouble { lost: 0.5, first_bit: 0, queue_ms: 35, is_late: false };
 const EVERYTHING: Trouble = Trouble { lost: 1.0, ..HALF };
 
 fn open(fleet: &Fleet, console: SessionId) -> LayerSet {
@@ -76,7 +77,8 @@ fn send_sample(fleet: &mut Fleet, console: SessionId, slot: u64, trouble: Troubl
     };
     let layers = open(fleet, console);
     let (missed, queue_ms) = (layers.iter().map(missed).collect(), trouble.queue_ms);
-    let sample = Sample { slot, layers, missed, queue_ms, ..Sample::default() };
+    let sample =
+        Sample { slot, layers, missed, queue_ms, is_late: trouble.is_late, ..Sample::default() };
     fleet.shards[console % 3].say(console, Request::Sample(sample));
 }
 
@@ -137,6 +139,40 @@ fn time_to_reopen(fleet: &mut Fleet, meanwhile: impl Fn(&mut Fleet)) -> Duration
         play(fleet, 1, |_| CALM);
     }
     now(fleet) - began
+}
+
+#[test]
+fn samples_that_came_with_reports_have_a_link_watched_and_do_not_cut_it() {
+    let (mut fleet, late) = (fleet(), Trouble { is_late: true, ..HALF });
+    let slot = slot_at(now(&fleet));
+    // It takes six of the eight, and their reports are spread over 5 s.
+    let is_watched = [0..5, 5..6].map(|consoles| {
+        for console in consoles {
+            send_sample(&mut fleet, console, slot, late);
+            play(&mut fleet, 5, |_| CALM);
+        }
+        play(&mut fleet, 10, |_| CALM);
+        told(&fleet, 0).advice.beat.is_some()
+    });
+    assert_eq!(is_watched, [false, true]);
+    assert!(cut_links(&fleet).is_empty());
+}
+
+#[test]
+fn homes_that_get_no_multicast_do_not_count_as_calm_witnesses() {
+    let (mut fleet, reached) = (fleet(), HOMES / 2);
+    for console in reached..HOMES {
+        let path = PathReport { held: LayerSet::first(1), is_sampling: true, ..Default::default() };
+        let (missing_blocks, layers, silent) = (1, 1, true);
+        let report = Measurements { missing_blocks, layers, silent, path, ..Default::default() };
+        fleet.shards[console % 3].say(console, Request::Report(report));
+    }
+    for _ in 0..10 {
+        let slot = slot_at(now(&fleet));
+        (0..reached).for_each(|console| send_sample(&mut fleet, console, slot, HALF));
+        fleet.run(SLOT.as_millis() as u64);
+    }
+    assert_eq!(cut_links(&fleet), ["node-0"]);
 }
 
 #[test]
@@ -201,7 +237,7 @@ fn homes_that_all_lose_much_but_not_the_same_packets_cut_nothing() {
 
 #[test]
 fn two_homes_of_eight_do_not_stop_a_cut_by_lying_or_by_losing_their_samples() {
-    for says in [CALM, Some(Trouble { lost: 0.0, first_bit: 0, queue_ms: 0 })] {
+    for says in [CALM, Some(Trouble { lost: 0.0, queue_ms: 0, ..HALF })] {
         let mut fleet = fleet();
         play(
             &mut fleet,
@@ -240,7 +276,7 @@ fn what_every_node_misses_is_charged_to_the_backbone_alone() {
 #[test]
 fn a_loss_that_no_cut_lessens_is_not_cut_for_long() {
     let mut fleet = fleet();
-    let noise = Trouble { lost: 0.2, first_bit: 0, queue_ms: 0 };
+    let noise = Trouble { lost: 0.2, queue_ms: 0, ..HALF };
     play(&mut fleet, 40, |console| (console < HOMES).then_some(noise));
     for _ in 0..200 {
         play(&mut fleet, 1, |console| (console < HOMES).then_some(noise));

@@ -68,6 +68,22 @@ fn a_datagram_that_starts_like_a_key_pass_gets_no_more_bytes_than_it_has() {
     assert_eq!(answers, (18..40).count(), "each that is as long as a probe is answered as one");
 }
 
+#[test]
+fn only_a_full_shard_drops_a_pass_whose_holder_has_asked_elsewhere_since() {
+    let answers = |(strain, millis)| {
+        let Meeting { mut edge, mut server, from, .. } =
+            Meeting::new(&relay(7, 0, 1), address(9), [0; 8]);
+        server.set_strain(strain);
+        let request = [b"\xc0\x1a\x1a\x1a\x1a\0\0p?".as_slice(), &[0; 30]].concat();
+        let arrived = edge.now - std::time::Duration::from_millis(millis);
+        server.shed_datagram(arrived, from, &request, &mut Trusting);
+        server.handle_timeout(moment(edge.now, &edge.catalogue), &mut edge.store, &mut Trusting);
+        server.poll_transmit(edge.now, &mut Vec::new()).is_some()
+    };
+    let cases = [(Strain::None, 3000), (Strain::Swamped, 200), (Strain::Swamped, 400)];
+    assert_eq!(cases.map(answers), [true, true, false]);
+}
+
 /// A server whose map lists a relay, and a client that has yet to shake hands with it.
 struct Meeting {
     edge: Edge,

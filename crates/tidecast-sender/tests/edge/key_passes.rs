@@ -285,6 +285,18 @@ fn no_token_lengthens_a_pass_unless_a_connection_would_take_it_for_the_same_iden
 }
 
 #[test]
+fn a_revoked_holder_is_refused_with_its_own_token_and_not_with_another_players() {
+    let told = ["0", "1"].map(|player| {
+        let mut orphan = Orphan::new(None);
+        orphan.shard.transcript.tokens.insert("next", claims(player, 300));
+        orphan.shard.revoke("0");
+        orphan.holder.show_token(&mut orphan.shard, "next").unwrap().notices
+    });
+    assert!(matches!(told[0][..], [Notice::Refused { reason: Refusal::Revoked, .. }]), "{told:?}");
+    assert_eq!(told[1], []);
+}
+
+#[test]
 fn a_holder_has_only_about_one_signature_a_second_checked() {
     let mut orphan = Orphan::new(None);
     let verdicts = (0..30).filter_map(|_| orphan.holder.show_token(&mut orphan.shard, " "));

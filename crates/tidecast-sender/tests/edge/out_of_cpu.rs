@@ -145,6 +145,36 @@ fn acknowledgements_that_a_swamped_shard_leaves_unread_jam_no_link() {
     assert_eq!([Strain::None, Strain::Swamped].map(jams), [true, false]);
 }
 
+#[test]
+fn acknowledgements_that_a_full_shard_has_missed_jam_no_link_once_it_has_time_again() {
+    let mut shard = TestShard::new(room_for(20));
+    (0..20).for_each(|id| shard.enrol(id));
+    shard.transcript.is_deaf = true;
+    let jams = [(Strain::Full, 3000), (Strain::None, 14_000), (Strain::None, 18_000)].map(|step| {
+        shard.session_tables.iter_mut().for_each(|table| table.set_strain(step.0));
+        shard.run_until(step.1);
+        shard.transcript.statuses.values().any(|status| status.jammed)
+    });
+    assert_eq!(jams, [false, false, true]);
+}
+
+#[test]
+fn a_calm_member_of_a_crowd_is_held_off_only_if_its_packets_are_shed_again_and_again() {
+    let mut shard = TestShard::new(room_for(1));
+    shard.edge.shared.set_crowd(0);
+    shard.enrol(0);
+    shard.session_tables[0].set_strain(Strain::Swamped);
+    shard.consoles = 0;
+    shard.run_until(3000);
+    shard.report(0, 1);
+    assert!(!shard.run_until(6000).contains(&(0, HOLD)), "its report was read");
+    let holds = [7, 8, 9, 12, 13, 14].map(|second| {
+        shard.session_tables[0].note_flood(shard.edge.now, 0);
+        shard.run_until(1000 * second).contains(&(0, HOLD))
+    });
+    assert_eq!(holds, [false, false, true, false, false, true]);
+}
+
 /// What a console is told when it asks to join at a shard that is out of CPU.
 fn answer_to_a_join() -> Vec<Told> {
     let mut shard = TestShard::new(room_for(10));

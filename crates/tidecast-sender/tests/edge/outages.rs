@@ -71,3 +71,31 @@ fn an_allowance_is_a_share_of_the_tightest_link_among_all_edges_consoles() {
         "a cut-off edge can't count the crowd"
     );
 }
+
+/// A shard whose console 0 is being sent many blocks.
+fn sending() -> TestShard {
+    let mut shard = TestShard::new(room_for(1));
+    shard.hello(0, "0");
+    shard.say(0, Request::Fetch(vec![0; 500]));
+    assert!(shard.run_until(1000).contains(&(0, Told::Block)));
+    shard.consoles = 0;
+    shard
+}
+
+#[test]
+fn no_block_goes_out_between_a_ban_and_the_sweep() {
+    let mut shard = sending();
+    shard.title().withdrawn = true;
+    assert_eq!(shard.run_until(2000), [(0, Told::Refused(Refusal::Withdrawn))]);
+}
+
+#[test]
+fn an_edge_that_wakes_from_a_long_pause_gives_up_the_blocks_that_it_had_queued() {
+    let dropped = [4, 26].map(|seconds| {
+        let mut shard = sending();
+        shard.edge.now += Duration::from_secs(seconds);
+        shard.tick();
+        shard.transcript.dropped.len()
+    });
+    assert_eq!(dropped, [0, 1]);
+}

@@ -214,9 +214,8 @@ fn a_small_fetch_goes_ahead_of_a_crowd_that_fills_the_link() {
 /// The unicast that two consoles get in the third second, in lines, beside half a line of channels.
 fn unicast_beside_channels(prepare: impl Fn(&TestShard)) -> f64 {
     let mut shard = TestShard::new(room_for(3));
-    shard.enrol(0);
+    (0..3).for_each(|session_id| shard.enrol(session_id));
     for session_id in 1..3 {
-        shard.hello(session_id, "unreached");
         shard.say(session_id, Request::Fetch(vec![0; 100]));
     }
     let sent = [2000, 3000].map(|until| {

@@ -65,6 +65,8 @@ pub struct Transcript {
     pub is_stale: bool,
     /// Whether no console's acknowledgements are seen.
     pub is_deaf: bool,
+    /// The consoles whose queued data was given up.
+    pub dropped: Vec<SessionId>,
     /// The channel that was last announced.
     pub channel: Option<ChannelId>,
     announced: Option<IpAddr>,
@@ -156,6 +158,10 @@ impl Connections for Transcript {
     }
 
     fn close(&mut self, _: SessionId) {}
+
+    fn drop_data(&mut self, session_id: SessionId) {
+        self.dropped.push(session_id);
+    }
 
     fn verify(&self, token: &str, _: &Catalogue) -> Option<Claims> {
         self.tokens.get(token).cloned().or(token.parse().ok().map(Claims::unlimited))

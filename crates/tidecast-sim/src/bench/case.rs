@@ -92,7 +92,7 @@ impl Case {
         }
         let parts = || self.name.split('+');
         let suits_lab = |part: &str| {
-            ["lab=", "sample="].iter().chain(&GO_WITH_ANY).any(|it| part.starts_with(it))
+            ["lab=", "sample=", "relay"].iter().chain(&GO_WITH_ANY).any(|it| part.starts_with(it))
         };
         let bytes = self.gb.map_or(Size::USUAL.bytes, |gb| gb * 1e9);
         let is_empty = |lab, seed| {
@@ -100,7 +100,7 @@ impl Case {
         };
         let problem = match &self.lab {
             Some(_) if !parts().all(suits_lab) => {
-                "`lab` goes only with `sample`, `lower-effort` and a memory"
+                "`lab` goes only with `sample`, `relay`, `lower-effort` and a memory"
             }
             Some(lab) if (0..self.sample as u64).any(|seed| is_empty(lab, seed)) => {
                 "`sample` leaves some seeds no console"

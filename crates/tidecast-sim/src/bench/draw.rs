@@ -32,6 +32,8 @@ const WATCHDOG: f64 = 2.5;
 const OLD_QUERIER: f64 = 260.0;
 /// The share of a line's rate that a poor tunnel has.
 const TUNNEL: f64 = 0.04;
+/// The port of a relay.
+const RELAY_MBIT: f64 = 100_000.0;
 
 /// How much is downloaded.
 #[derive(Clone, Copy, Debug)]
@@ -65,6 +67,7 @@ pub(crate) fn scenario(case: &Case, size: Size, seed: u64) -> Scenario {
         let mut scenario =
             lab::scenario(lab, case.sample, seed).expect("it was tried as it was loaded");
         scenario.links.iter_mut().for_each(|link| link.lower_effort |= case.has(Word::LowerEffort));
+        scenario.relay_bps = case.has(Word::Relay).then_some(RELAY_MBIT as u64 * 1_000_000);
         return scenario;
     }
     let (bytes, scale) =
@@ -80,7 +83,7 @@ pub(crate) fn scenario(case: &Case, size: Size, seed: u64) -> Scenario {
             backbone_bps: bps(case.link_mbit),
             narrowest_link_bps: bps(case.link_mbit),
         },
-        relay_bps: case.has(Word::Relay).then(|| bps(100_000.0)),
+        relay_bps: case.has(Word::Relay).then(|| bps(RELAY_MBIT)),
         symmetric: true,
         scale: size.scale,
         decode_rate: size.decode_rate / size.scale,

@@ -170,7 +170,7 @@ Settings:
   basic=MBIT        The access point's basic rate
   skew=MS           Every second group arrives this much later
   disk=KIND         hard-disk, emmc, sata, nvme, or mixed for each in turn
-  lab=FILE.toml     A scenario of the lab. It goes only with sample, lower-effort and the words for memory
+  lab=FILE.toml     A scenario of the lab. It goes only with sample, relay, lower-effort and the words for memory
   sample=N          One in N of that scenario's access links, which the seed picks
 
 A word for random links goes only with gb, scale, lower-effort and those. It has gb=4 and scale=50 by default.

@@ -61,7 +61,7 @@ fn a_lone_edge_that_returns_is_found_in_time_through_bursts() {
     }
 }
 
-fn find_the_one_edge_of_24(seed: u64) {
+fn find_the_one_edge_of_24(seed: u64, consoles: u64, loss: f64) {
     let kill = |lasts, edges| {
         let trouble = Trouble::KillEdges(Vec::from_iter(edges), Disk::Kept);
         Fault { at: Duration::from_secs(6), lasts: Duration::from_secs(lasts), trouble }
@@ -69,24 +69,22 @@ fn find_the_one_edge_of_24(seed: u64) {
     let mut scenario = Scenario {
         seed,
         faults: vec![kill(20, 0..1), kill(40, 1..24)],
-        ..Scenario::steady(24, 40)
+        ..Scenario::steady(24, consoles)
     };
-    scenario.customers.iter_mut().for_each(|customer| customer.line.loss = 0.15);
+    scenario.customers.iter_mut().for_each(|customer| customer.line.loss = loss);
     run(&scenario, false).unwrap_or_else(|breach| panic!("{breach}"));
 }
 
 #[test]
 fn the_one_edge_of_24_that_returns_is_found_in_time_through_loss() {
-    crate::chance::assert_fails_at_most(
-        (1, "no block and no refusal"),
-        0..8,
-        find_the_one_edge_of_24,
-    );
+    crate::chance::assert_fails_at_most((1, "no block and no refusal"), 0..8, |seed| {
+        find_the_one_edge_of_24(seed, 40, 0.15)
+    });
 }
 
-/// A known issue, on a few seeds in a hundred.
+/// A known issue. With nearly the most loss that the promise covers, about one seed in eight shows it.
 #[test]
 #[should_panic(expected = "no block and no refusal")]
 fn the_one_edge_of_24_that_returns_is_always_found_in_time() {
-    (0..1000).for_each(find_the_one_edge_of_24);
+    (3..60).for_each(|seed| find_the_one_edge_of_24(seed, 120, 0.19));
 }

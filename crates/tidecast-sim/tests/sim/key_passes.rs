@@ -189,6 +189,63 @@ fn their_channels_bring_the_blocks_that_unicast_would() {
     assert_eq!(held_up(it), 0);
 }
 
+#[test]
+fn so_do_those_of_consoles_whose_edges_are_swamped() {
+    let spoil =
+        |edge| Fault { lasts: Duration::from_secs(4), ..from(8, Trouble::WrongRows(edge, 3)) };
+    let faults = (0..5).map(spoil).chain([from(12, Trouble::SwampEdges(1.0))]).collect();
+    assert_eq!(held_up(Scenario { length: 5_000_000, faults, ..calm() }), 0);
+}
+
+#[test]
+fn a_console_joins_by_its_pass_while_its_swamped_edge_sheds_its_requests() {
+    let sleep = |console| Fault {
+        lasts: Duration::from_secs(25),
+        ..from(12, Trouble::PauseDownload(console))
+    };
+    let faults = (0..CONSOLES).map(sleep).chain([from(20, Trouble::SwampEdges(1.0))]).collect();
+    assert_eq!(held_up(Scenario { length: 7_000_000, faults, ..calm() }), 0);
+}
+
+#[test]
+fn an_edge_that_stays_full_sends_its_members_to_others_at_no_cost_to_them() {
+    let usual = run(&calm(), false).unwrap();
+    for (seconds, moves) in [(4, false), (60, true)] {
+        let lasts = Duration::from_secs(seconds);
+        let faults = vec![Fault { lasts, ..from(15, Trouble::StrainEdge(0)) }];
+        let outcome = run(&Scenario { faults, ..calm() }, false).unwrap();
+        let reports = [&outcome, &usual].map(|it| it.stats[0].reports);
+        assert_eq!(2 * reports[0] < reports[1], moves, "{reports:?} in {seconds} s");
+        for (took, usual) in outcome.took.iter().flatten().zip(usual.took.iter().flatten()) {
+            assert!(*took < usual.mul_f64(1.01), "{took:?} against {usual:?}");
+        }
+    }
+}
+
+/// All consoles are on the third of the edges that dies. The others are full, and answer 0.3 s late.
+#[test]
+fn an_orphan_asks_a_large_fleet_no_more_often_than_a_small_one() {
+    let rates = [3, 24, 48].map(|edges| {
+        let mode = Mode::Measured { until: Duration::from_secs(60) };
+        let mut it = Scenario { length: 23_000_000, mode, ..Scenario::steady(edges, 12) };
+        it.customers.iter_mut().for_each(|home| home.line.delay = Duration::from_millis(150));
+        let lost = Vec::from_iter((0..edges).step_by(3));
+        let full = (0..edges).filter(|edge| !lost.contains(edge));
+        it.faults = full.map(|edge| from(0, Trouble::StrainEdge(edge))).collect();
+        it.faults.push(from(30, Trouble::KillEdges(lost, Disk::Kept)));
+        let outcome = run(&it, false).unwrap();
+        assert_eq!(outcome.missed_a_key, [0; 0], "with {edges} edges");
+        [Cause::KeyPass, Cause::EdgeProbe].map(|cause| {
+            let sent = outcome.traffic[30..60].iter().filter_map(|it| it.up.get(&cause));
+            sent.map(|count| count.packets).sum::<u64>() as f64 / 30.0 / 12.0
+        })
+    });
+    println!("passes and probes a second: {rates:.2?}");
+    let [[passes, probes], large @ ..] = rates;
+    assert!(passes > 0.05, "{rates:.2?}");
+    assert!(large.iter().all(|it| it[0] < 1.5 * passes && it[1] < 1.5 * probes), "{rates:.2?}");
+}
+
 /// Forty consoles fill the places of two edges, and twenty more lose the third at second 12.
 fn full_fleet(before_death: &[Fault]) -> Scenario {
     let mode = Mode::Measured { until: Duration::from_secs(75) };

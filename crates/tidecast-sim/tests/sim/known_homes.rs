@@ -140,6 +140,35 @@ fn a_console_follows_a_line_that_changes_every_few_seconds() {
     assert!(download.stretch < 1.2, "{download:?}");
 }
 
+/// The mean stretch of a home's first six seeds, over the best that is possible.
+fn mean_over_best(home: &str) -> f64 {
+    let over_best = |seed| {
+        let download = &play(&home.parse().unwrap(), Size::USUAL, seed, false).downloads[0];
+        download.line_stretch / download.best_stretch
+    };
+    (0..6).map(over_best).sum::<f64>() / 6.0
+}
+
+#[test]
+fn a_long_download_uses_most_of_wifi_that_fades() {
+    let over_best = mean_over_best("converting-air+line=100-250+gb=3+scale=20");
+    assert!(over_best < 1.1, "{over_best}");
+}
+
+#[test]
+#[should_panic(expected = "far from the best")]
+fn a_first_download_on_wifi_that_batches_is_near_the_best() {
+    let over_best = mean_over_best("batching+line=20-80+gb=0.15+scale=4");
+    assert!(over_best < 1.06, "far from the best: {over_best}");
+}
+
+#[test]
+#[should_panic(expected = "far from the best")]
+fn a_line_whose_rate_drifts_is_followed_closely() {
+    let over_best = mean_over_best("wander+line=100+gb=3+scale=40");
+    assert!(over_best < 1.03, "far from the best: {over_best}");
+}
+
 #[test]
 #[should_panic(expected = "channels kept the line")]
 fn a_sleeping_console_frees_its_line_within_a_minute() {
@@ -163,8 +192,10 @@ fn assert_near_the_best(name: &str) {
 }
 
 fn assert_neighbours_keep_their_share(name: &str) {
-    for kept in runs(name).map(|run| run.neighbours_keep.unwrap()) {
+    for run in runs(name) {
+        let kept = run.neighbours_keep.unwrap();
         assert!(kept > 0.95, "the neighbours kept {kept}");
+        assert!(run.unicast_percent < 2.0, "{}% came by unicast", run.unicast_percent);
     }
 }
 
@@ -183,6 +214,15 @@ fn two_consoles_of_a_home_get_one_title_as_fast_as_one_does() {
 #[should_panic(expected = "the neighbours kept")]
 fn neighbours_keep_what_they_would_beside_tcp() {
     assert_neighbours_keep_their_share("links/one-among-neighbours");
+}
+
+/// A known issue. Consoles join less than the neighbours' lulls have room for.
+#[test]
+#[should_panic(expected = "far from the best")]
+fn a_starved_lower_effort_class_costs_its_consoles_little_more_than_it_must() {
+    for tail in runs("links/lower-effort").map(|run| run.tail_over_best()) {
+        assert!(tail < 1.25, "far from the best: {tail}");
+    }
 }
 
 #[test]

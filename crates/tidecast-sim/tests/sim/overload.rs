@@ -86,6 +86,21 @@ fn swamped_edges_keep_every_console_told_and_draw_fewer_packets() {
     }
 }
 
+/// Its members are seldom told to hold off.
+#[test]
+fn swamped_edges_keep_a_crowd_told_and_on_its_channels() {
+    let (mut calm, swamped) = (Scenario { is_crowd: true, ..crowd(2, 20, 70) }, 20..55);
+    calm.customers.iter_mut().step_by(10).for_each(|customer| customer.multicast = false);
+    let usual = run(&calm, false).unwrap();
+    for share in [0.6, 0.9] {
+        let faults = during(&swamped, Trouble::SwampEdges(share));
+        let outcome = run(&Scenario { faults, ..calm.clone() }, false).unwrap();
+        let speed = goodput(&outcome, &swamped) / goodput(&usual, &swamped);
+        let figures = format!("{share} shed: goodput {speed:.3}, {:?}", outcome.longest_silence);
+        assert!(speed > 0.7 && outcome.longest_silence < Duration::from_secs(8), "{figures}");
+    }
+}
+
 #[test]
 fn a_full_fleet_stays_busy_and_those_who_wait_cost_it_little() {
     let (places, seconds) = (16, 40);

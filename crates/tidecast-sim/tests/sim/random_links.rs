@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use tidecast_report::Scenario;
 use tidecast_sim::bench::{Case, Size, play};
+use tidecast_sim::in_parallel;
 
 fn drawn(case: &str) -> Vec<Scenario> {
     let case: Case = case.parse().unwrap();
@@ -67,6 +68,15 @@ fn the_smallest_and_largest_settings_give_valid_scenarios() {
             drawn(&format!("{word}+{settings}"));
         }
     }
+}
+
+/// On these seeds, 0.6 took 57.2 packets a minute for each console. Any change to timing moves that by about 2%.
+#[test]
+fn a_calm_link_costs_no_more_feedback_than_it_did_with_no_samples() {
+    let case = "wide-link".parse().unwrap();
+    let packets = |seed: &u64| play(&case, Size::USUAL, *seed, false).control_packets;
+    let mean = in_parallel(&[0, 1, 2, 3], 2, packets).iter().sum::<f64>() / 4.0;
+    assert!(mean < 1.05 * 57.2, "{mean} packets a minute");
 }
 
 /// A known issue. The link is cut within a second, but downloads of ten seconds end before it has settled.

@@ -75,3 +75,17 @@ fn a_relays_fault_replays_exactly() {
     let [first, second] = [play(), play()].map(|thread| thread.join().unwrap());
     assert_eq!(first, second);
 }
+
+#[test]
+fn a_fast_home_on_a_relay_gets_all_of_a_link_that_slow_ones_leave() {
+    let mut scenario = Scenario { length: 30_000_000, symmetric: true, ..Scenario::steady(1, 4) };
+    scenario.relay_bps = Some(200_000_000);
+    scenario.provider.fastest_line_bps = 12_000_000;
+    (scenario.provider.backbone_bps, scenario.provider.narrowest_link_bps) =
+        (24_000_000, 24_000_000);
+    for (customer, mbit) in scenario.customers.iter_mut().zip([3, 3, 3, 12]) {
+        (customer.multicast, customer.rate_bps) = (false, mbit * 1_000_000);
+    }
+    let stretch = run(&scenario, false).unwrap().took[3].unwrap().as_secs_f64() / 20.0;
+    assert!(stretch < 1.3, "{stretch}");
+}

@@ -122,3 +122,11 @@ fn the_slowest_emmc_takes_a_short_title_nearly_as_fast_as_it_can() {
     let stretch = figure("calm+line=300+disk=emmc+gb=1.1+scale=1", 2, "p99");
     assert!(stretch <= 1.9, "eMMC took {stretch}");
 }
+
+/// A known issue. The seed's drive writes 80 MB/s, and so allows 1.75.
+#[test]
+#[should_panic(expected = "the hard disk took")]
+fn the_slowest_hard_disk_on_a_faster_line_is_nearly_as_fast_as_it_can_be() {
+    let stretch = figure("calm+line=400+disk=hard-disk+gb=1.1+scale=1", 2, "p99");
+    assert!(stretch <= 1.9, "the hard disk took {stretch}");
+}

@@ -22,7 +22,7 @@ const PATIENCE: Duration = Duration::from_secs(60);
 
 /// Writes some ranges of a title end to end. They are in rising order.
 ///
-/// Unlike a player's console, it need not wait for a release, and does not wait for a fleet that is down.
+/// Unlike a player's console, it counts as no download, need not wait for a release, and does not wait for a fleet that is down.
 pub fn fetch(
     (fleet, client): (&FleetDir, &Client),
     (name, object): (Name, ObjectId),
@@ -32,7 +32,7 @@ pub fn fetch(
     let serial = rand::random();
     let (profile, token) = (fleet.console_profile(), client.pass(serial)?);
     let download = Download::new(Options { profile, token, name, multicast: false });
-    let download = download.with_sockets(&FabricSockets).expect_hash(object);
+    let download = download.with_sockets(&FabricSockets).expect_hash(object).uncounted();
     let (control, (running, ended), mut refusal) =
         (&download.control(), mpsc::channel::<()>(), None);
     let outcome = thread::scope(|scope| {

@@ -17,7 +17,7 @@ use tidecast_trust::MirrorSigner;
 use tidecast_wire::code::{Coding, HashList};
 use tidecast_wire::ids::Name;
 use tidecast_wire::mirror::{
-    self, BranchFile, CHUNK_BYTES, HASHES, MARKER, MARKER_PATH, NAMES, TITLES,
+    self, BranchFile, CHUNK_BYTES, HASHES, MARKER, MARKER_PATH, NAMES, NameMark, TITLES,
 };
 use tidecast_wire::proof::{Node, block_hash, lone_block_hash};
 
@@ -216,7 +216,10 @@ impl Tree<'_> {
 
     fn write_name(&self, name: &Name, index: Option<Vec<u8>>) -> Result<()> {
         let (signed, expires) = (self.catalogue.signed, self.catalogue.expires);
-        let file = BranchFile { name: name.clone(), signed, expires, index };
+        let build = name.owner().unwrap_or_else(|| name.clone());
+        let having = self.catalogue.branches.iter().filter(|(_, branch)| branch.ever_has(&build));
+        let branches = having.map(|it| NameMark::of(it.0)).take(BranchFile::MAX_BRANCHES).collect();
+        let file = BranchFile { name: name.clone(), signed, expires, index, branches };
         self.write(&mirror::name_path(name), &self.signer.sign(&file))
     }
 

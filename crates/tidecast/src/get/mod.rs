@@ -36,7 +36,7 @@ const LAST_WRITES: Duration = Duration::from_secs(3);
 
 #[derive(Args)]
 pub struct Get {
-    /// The title or build to download
+    /// The title, build or branch to download
     name: Name,
     /// Where to put the file, or the folder to install, update or repair. The same command resumes
     #[arg(short, long, value_name = "PATH")]

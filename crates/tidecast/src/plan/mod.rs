@@ -11,6 +11,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use clap::Args;
 use serde::Serialize;
+use tidecast_fleet::{MAX_VOTERS, majority};
 use tidecast_report::scenario::Shape;
 use tidecast_trust::units::{Rate, Size, Span};
 use tidecast_trust::{parse_map, read_text};
@@ -22,9 +23,10 @@ use self::network::Load;
 use crate::output::counted;
 use crate::{print_json, print_table, say};
 
-/// What one edge is sized for, and the cores that those consoles take. See `docs/capacity.md`.
+/// What one edge is sized for, and the cores that those consoles and their links take under a release's load,
+/// which is several times a calm member's cost. See `docs/capacity.md`.
 const CONSOLES_PER_EDGE: f64 = 100_000.0;
-const CORES_FOR_CONSOLES: f64 = 2.0;
+const CORES_FOR_CONSOLES: f64 = 4.0;
 /// The unicast that one more core sends.
 const BPS_PER_CORE: f64 = 3e9;
 /// For each so many edges that are needed, one more may be down.
@@ -121,7 +123,7 @@ struct Caches {
 
 #[derive(Serialize)]
 struct Edges {
-    /// How many carry the load, and how many to have so that some may be down.
+    /// How many carry the load and make a majority, and how many to have so that some may be down.
     needed: u64,
     with_spares: u64,
     /// For each of those needed.
@@ -226,14 +228,22 @@ impl Plan {
             ));
         }
         let cores = CORES_FOR_CONSOLES * consoles / CONSOLES_PER_EDGE + sent_bps / BPS_PER_CORE;
-        let with_spares = self.with_spares(needed as u64);
+        let with_spares = self.with_spares(needed as u64).max(FEWEST_EDGES);
+        let quorum = majority(MAX_VOTERS.min(with_spares as usize)) as u64;
+        if let Some(left) = self.sites.and(edges_up).filter(|left| u64::from(*left) < quorum) {
+            warnings.push(format!(
+                "the loss of the largest site stops the fleet, since {left} edges of {with_spares} are no majority"
+            ));
+        }
+        let needed = quorum.max(needed as u64);
+        let senders = edges_up.map_or(needed as f64, f64::from);
         Ok(Answer {
             consoles_at_once: consoles.round() as u64,
             edges: Edges {
-                needed: needed as u64,
-                with_spares: with_spares.max(FEWEST_EDGES),
-                cores: (cores / needed).ceil() as u64,
-                port_bps: (sent_bps / needed) as u64,
+                needed,
+                with_spares,
+                cores: (cores / senders).ceil() as u64,
+                port_bps: (sent_bps / senders) as u64,
             },
             relays: map.relays().len(),
             completion: as_mapped.completion,

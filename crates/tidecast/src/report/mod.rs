@@ -67,7 +67,9 @@ impl Report {
         if own.is_empty() {
             bail!("the fleet has no title {:?}. For a branch, name its build", title.as_str());
         }
-        let (counted, mut tally) = (own.iter().map(|it| it.completed).sum(), Tally::default());
+        let is_build = own.iter().any(|it| it.name.is_part());
+        let contents = own.iter().filter(|it| !it.name.is_listing(|it| is_build && it == title));
+        let (counted, mut tally) = (contents.map(|it| it.completed).sum(), Tally::default());
         let failures = client.read_logs(title, |entry| tally.add(entry)).into_iter();
         let warning = |(edge, cause)| format!("edge {edge} did not give its log: {cause}");
         let (mut warnings, figures) = (Vec::from_iter(failures.map(warning)), tally.figures());

@@ -36,6 +36,8 @@ struct Link {
     downloads: Downloads,
     /// The greatest load that an edge saw, and the link's rate.
     peak: Option<(u64, u64)>,
+    /// The greatest load of one download. A short one can end before it has told an edge its layers.
+    least_peak_bps: u64,
     /// By how much the sum of its downloads' mean rates changes in each second.
     steps_bps: BTreeMap<u64, f64>,
 }
@@ -61,8 +63,9 @@ pub struct Cause {
 #[derive(Serialize)]
 pub struct LinkRow {
     pub name: Name,
-    /// These two are absent if no edge looked while it was in use.
+    /// It is absent if no edge looked while the link was in use.
     pub rate_bps: Option<u64>,
+    /// It is absent if, besides, relays and repeaters sent all of each download.
     pub peak_bps: Option<u64>,
     pub unicast_peak_bps: u64,
     #[serde(flatten)]
@@ -104,6 +107,7 @@ impl Tally {
         for name in &download.links {
             let link = self.links.entry(name.clone()).or_default();
             link.downloads.add(download);
+            link.least_peak_bps = link.least_peak_bps.max(download.load_bps);
             *link.steps_bps.entry(at.saturating_sub(seconds)).or_default() += mean_bps;
             *link.steps_bps.entry(at).or_default() -= mean_bps;
         }
@@ -129,6 +133,7 @@ impl Link {
             unicast_peak_bps = unicast_peak_bps.max(load_bps);
         }
         let ((peak_bps, rate_bps), group) = (self.peak.unzip(), self.downloads.group());
+        let peak_bps = peak_bps.max(Some(self.least_peak_bps).filter(|bps| *bps > 0));
         LinkRow { name, rate_bps, peak_bps, unicast_peak_bps: unicast_peak_bps as u64, group }
     }
 }
@@ -183,9 +188,23 @@ mod tests {
             bytes,
             bare_bytes: 10_000_000,
             line_bps: 8_000_000,
+            load_bps: 0,
             cause: (bytes.relay > 0).then_some(Slowness::Unicast),
         };
         LogEntry::Download { at, download }
+    }
+
+    #[test]
+    fn a_peak_is_no_lower_than_the_load_of_one_download() {
+        let (mut tally, mut entry) =
+            (Tally::default(), download(1, "east", 9, 2, ByRoute::default()));
+        let LogEntry::Download { download, .. } = &mut entry else { unreachable!() };
+        download.load_bps = 40;
+        tally.add(entry);
+        let links = [("east", 1), ("root", 70)].map(|(it, bps)| (it.parse().unwrap(), bps, 99));
+        tally.add(LogEntry::Peaks { titles: Default::default(), links: links.into() });
+        let peaks = tally.figures().links.into_iter().map(|link| link.peak_bps);
+        assert_eq!(Vec::from_iter(peaks), [Some(40), Some(70)]);
     }
 
     #[test]

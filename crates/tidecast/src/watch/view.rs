@@ -63,12 +63,11 @@ fn busiest(look: &Look) -> Vec<&TitleStatus> {
     let parts = look.titles.iter().filter(|it| it.name.is_part());
     let builds = BTreeSet::from_iter(parts.map(|it| it.name.whole()));
     // A console that has a build's index has only begun, so an index counts only while it holds some up.
-    let has_crowd = |title: &TitleStatus| match builds.contains(title.name.as_str())
-        || title.name.is_preview()
-    {
-        true => title.waiting() + title.failed > 0,
-        false => arrived(title) > 0,
-    };
+    let has_crowd =
+        |title: &TitleStatus| match title.name.is_listing(|it| builds.contains(it.as_str())) {
+            true => title.waiting() + title.failed > 0,
+            false => arrived(title) > 0,
+        };
     let mut titles = Vec::from_iter(look.titles.iter().filter(|it| !it.withdrawn && has_crowd(it)));
     titles.sort_by_key(|it| Reverse((it.consoles + it.waiting(), it.completed + it.failed)));
     titles.truncate(TITLES);

@@ -198,6 +198,20 @@ fn a_lost_site_leaves_enough_edges() {
 }
 
 #[test]
+fn a_small_release_still_needs_most_voters() {
+    let work = with_west("rate = '10Gbit'");
+    let edges = |options| {
+        let answer = plan(&work, &format!("--consoles 100 {options}"));
+        let counts = ["needed", "with_spares"].map(|it| answer["edges"][it].as_u64().unwrap());
+        (counts, answer["warnings"].to_string().contains("no majority"))
+    };
+    assert_eq!(edges(""), ([2, 3], false));
+    assert_eq!(edges("--sites 5"), ([3, 5], false));
+    assert_eq!(edges("--sites 3 --edges 4"), ([3, 4], true));
+    assert_eq!(edges("--sites 3 --edges 5"), ([3, 5], false));
+}
+
+#[test]
 fn plain_caches_need_room_for_every_homes_line() {
     let answer = plan(&with_west("rate = '10Gbit'"), "--consoles 2000 --over 1s");
     // Each link has 1,000 homes, which want ten times its rate.
@@ -206,4 +220,13 @@ fn plain_caches_need_room_for_every_homes_line() {
     assert!((10.0..13.0).contains(&stretch("completion")), "{caches}");
     assert!(stretch("completion_with_them") < 1.15, "{caches}");
     assert_eq!((&caches["caches_to_add"], &answer["relays_to_add"]), (&6.into(), &0.into()));
+}
+
+#[test]
+fn an_edge_has_cores_for_what_its_consoles_cost_under_load() {
+    let answer = plan(&with_west("rate = '10Gbit'"), "--consoles 1000000 --over 2000s --repair 0");
+    let figure = |it: &Value| it.as_f64().unwrap();
+    let cores = figure(&answer["edges"]["needed"]) * figure(&answer["edges"]["cores"]);
+    // The lab measured up to 30 µs a second.
+    assert!(cores >= 30e-6 * figure(&answer["consoles_at_once"]), "{}", answer["edges"]);
 }

@@ -38,3 +38,23 @@ fn a_report_has_each_download_and_its_links_peak_and_outlasts_a_restart() {
     assert!(page.contains("<td>&lt;i&gt;root</td>") && !page.contains("<i>"));
     work.refuse("report --fleet fleet unknown", "no title");
 }
+
+#[test]
+fn an_install_is_one_download_and_checks_for_updates_and_publishers_are_none() {
+    let (work, _up) = Workdir::with_fleet();
+    fs::create_dir(work.path("game")).unwrap();
+    work.write("game/pack", 500_000);
+    work.run("publish --fleet fleet game --name b1");
+    (0..3).for_each(|_| drop(work.run("get --fleet fleet b1 -o copy")));
+    let mut longer = fs::read(work.path("game/pack")).unwrap();
+    longer.extend(b"more");
+    fs::write(work.path("game/pack"), longer).unwrap();
+    work.run("publish --fleet fleet game --name b2");
+    work.run("get --fleet fleet b2 -o copy");
+
+    let counts = |build| ["downloads", "counted"].map(|it| report(&work, build)[it].as_u64());
+    wait_for("the last to be counted", || counts("b2").iter().all(|it| *it > Some(0)));
+    assert_eq!([counts("b1"), counts("b2")], [[Some(1); 2]; 2]);
+    // However soon it ended, its link has a peak.
+    assert!(report(&work, "b2")["links"][0]["peak_bps"].as_u64() > Some(0));
+}

@@ -58,3 +58,14 @@ fn they_wait_while_no_channel_is_sent_and_no_ticket_is_given() {
         assert!(lost > 9.0, "{row}");
     }
 }
+
+#[test]
+fn the_time_since_their_last_turn_is_no_wait_when_a_run_is_cut_short() {
+    let lab = Lab::new(&(small_scenario(1, "30MiB", "9s") + "light = 10\n"));
+    lab.expect(3, "run scenario.toml --out out");
+    let rows = light_rows(&lab, "unfinished");
+    assert_eq!(rows.len(), 10);
+    for row in rows {
+        assert!(seconds(&row, "longest_wait_s") < seconds(&row, "start_delay_s") + 1.0, "{row}");
+    }
+}

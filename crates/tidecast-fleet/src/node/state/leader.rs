@@ -107,6 +107,8 @@ pub struct Archiver {
     pub waiting: Option<(Time, u64)>,
     /// The last epoch that it has marked.
     pub marked: u64,
+    /// Since when it has waited for each withheld epoch's mark, with no stall.
+    pub awaited: BTreeMap<u64, Time>,
     pub looks: u64,
     pub look_at: Time,
 }

@@ -91,10 +91,10 @@ impl Served {
         let exposed_epoch = if is_marked { agreed.expulsions.1 } else { u64::MAX };
         let expulsions = self.expelled.digest(&self.restricted);
         if !Arc::ptr_eq(catalogue, &self.shown_from)
-            || self.shown.epochs != agreed.open_epochs()
+            || self.shown.epochs != agreed.epochs
             || (self.shown.exposed_epoch, self.shown.expulsions) != (exposed_epoch, expulsions)
         {
-            let epochs = agreed.open_epochs().to_vec();
+            let epochs = agreed.epochs.clone();
             if let Some(last) = epochs.last() {
                 (self.last_epoch, self.last_epoch_end) = (last.sequence, last.end);
             }

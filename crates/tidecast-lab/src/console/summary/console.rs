@@ -165,6 +165,13 @@ impl SummaryConsole {
         Some(due.fold(own, Time::min))
     }
 
+    /// Takes in what has come since its last turn, which for a light console may be 10 s ago.
+    pub fn catch_up(&mut self, now: Time, lines: &mut SummaryLines, buffers: &mut Buffers) {
+        if !self.has_ended() {
+            self.receive(now, lines, &mut buffers.summary);
+        }
+    }
+
     /// Returns whether it leaves the fleet alone for now.
     fn use_mirror(&mut self, now: Time, lines: &mut SummaryLines, buffer: &mut Vec<u8>) -> bool {
         let Some(mirror) = self.mirror.as_mut().filter(|_| !self.has_returned) else {

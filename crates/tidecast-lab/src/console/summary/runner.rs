@@ -86,6 +86,10 @@ impl Runner {
             while self.take_next_turn(round_ends).is_some() {}
             std::thread::sleep(round_ends - now());
         }
+        let ended = now();
+        for console in self.consoles.iter_mut().flatten() {
+            console.catch_up(ended, &mut self.lines, &mut self.buffers);
+        }
         let cpu: Duration = clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default();
         for place in 0..self.consoles.len() {
             self.finish(place, self.end.unwrap_or_default());
@@ -134,6 +138,7 @@ impl Runner {
         self.timers.due[place] = None;
         let Some(console) = &mut self.consoles[place] else { return Some(()) };
         self.lines.note_lag(now - due);
+        console.builder.takes_turn(due, now);
         let before = (console.builder.is_member(), console.builder.received_bytes());
         let next_turn = console.take_turn(now, &mut self.lines, &mut self.buffers);
         let took = tidecast_net::now() - now;

@@ -302,6 +302,10 @@ impl Dialer {
             _ if is_lost => {
                 longest.min(OUTAGE_ROUND / count.clamp(3, 24) as u32).min(ROUND / count as u32)
             }
+            // It is in no hurry, and a crowd's probes must not grow with the fleet.
+            _ if self.has_data => {
+                longest.min(doubled(search.probes)).min(ROUND / count.clamp(3, 8) as u32)
+            }
             _ if is_late => longest.min(ROUND / 2 / count.max(3) as u32),
             _ => longest.min(doubled(search.probes)).min(ROUND / count.max(3) as u32),
         };

@@ -359,3 +359,17 @@ fn only_an_edge_that_has_lately_said_it_is_open_makes_handshakes_the_trouble() {
     assert_eq!(finding_after(Availability::Open, 30), silence);
     assert_eq!(finding_after(Availability::NoQuorum, 60), silence);
 }
+
+#[test]
+fn a_console_that_has_blocks_probes_a_large_fleet_as_it_would_one_of_eight() {
+    let probes = |(count, has_data): (u16, bool)| {
+        let edges =
+            Vec::from_iter((1..=count).map(|port| SocketAddr::from(([127, 0, 0, 1], port))));
+        let mut dialer = Dialer { has_data, ..Dialer::new(&edges, 1) };
+        dialer.set_need(Time::default(), Some(Need::Replacement));
+        let dial = |step: u64| dialer.dial(Time(Duration::from_millis(10 * step)), Pace::Steady);
+        (0..800_u64).filter_map(dial).filter(|call| matches!(call, Call::Probe(_))).count()
+    };
+    let [small, large, starved] = [(8, true), (48, true), (48, false)].map(probes);
+    assert!(large <= small + 2 && starved > 4 * small, "{small}, {large} and {starved}");
+}

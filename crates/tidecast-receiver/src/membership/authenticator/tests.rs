@@ -91,6 +91,26 @@ fn no_forgery_passes_among_a_delayed_layers_packets_whether_it_is_ahead_of_them_
     }
 }
 
+/// How many pass of a flood that is forged under public keys, where the edge's packets come this many ms apart.
+fn forgeries_that_pass(gap: usize) -> usize {
+    let edges = (0..4000).step_by(gap).map(|due| packet(due, 20));
+    let forged = (1001..4000).step_by(2).map(|due| packet(due, 220));
+    judge(edges.collect(), forged.collect(), |_| true).1
+}
+
+#[test]
+fn no_late_forgery_passes_in_a_flood_beside_a_whole_layer() {
+    assert_eq!(forgeries_that_pass(2), 0);
+}
+
+/// A known issue: between two of the edge's packets, the forgeries look like a layer that a queue holds back.
+#[test]
+#[should_panic(expected = "forgeries passed")]
+fn no_late_forgery_passes_in_a_trickle_of_multicast() {
+    let passed = [100, 300, 900].map(forgeries_that_pass);
+    assert_eq!(passed, [0; 3], "forgeries passed");
+}
+
 #[test]
 fn a_burst_of_forgeries_in_order_does_not_pass_just_after_a_join() {
     let (joined, burst) =

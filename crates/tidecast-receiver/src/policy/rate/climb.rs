@@ -278,6 +278,7 @@ impl RateController {
             gateway.leaves_fast = None;
             self.learn_leaves(gateway, Some(false));
         }
+        self.note_fade(congestion);
         if self.line_bps().is_none() {
             let before = view.samples.before(self.rise.passed(congestion.carried_bps));
             if let Some(search) = self.first_search(congestion, &before) {

@@ -295,6 +295,7 @@ impl RateController {
         let climb = Climb::begin(&self.menu, self.layers, DOUBLING / 4.0, self.rate());
         match climb.filter(|_| is_short || has_room) {
             Some((climb, layers)) => self.enter(State::Climb(climb), layers),
+            None if self.begin_ride() => {}
             None => self.settle(drain.then),
         }
     }

@@ -1,6 +1,7 @@
 //! What a console believes of its line. The states read the beliefs and report what they have
 //! seen, and only the estimator changes them.
 
+mod fading;
 mod rival;
 
 use std::collections::VecDeque;
@@ -9,6 +10,7 @@ use std::time::Duration;
 
 use tidecast_wire::time::Time;
 
+use self::fading::Fading;
 pub(super) use self::rival::Rival;
 use super::doubt::Doubt;
 use super::gauge::{Congestion, Gauge, chance};
@@ -48,6 +50,7 @@ pub(super) struct Beliefs {
     /// What was available before the first of them.
     pub uncut_bps: f64,
     pub rival: Rival,
+    pub fading: Fading,
 }
 
 /// How well the console knows where its own line ends.
@@ -312,6 +315,10 @@ impl Estimator {
         }
         beliefs.rival.has_left_trace &= beliefs.rival.is_sharing;
         beliefs.available_bps = FAIR_SHARE * beliefs.alone_bps;
+    }
+
+    pub fn fading_mut(&mut self) -> &mut Fading {
+        &mut self.beliefs.fading
     }
 
     pub fn rival_mut(&mut self) -> &mut Rival {

@@ -145,6 +145,9 @@ impl RateController {
         within: LayerSet,
         spare_unicast: bool,
     ) -> bool {
+        if self.may_be_starved_class() {
+            return false;
+        }
         let (beliefs, most_bps) = (*self.beliefs, self.menu.most_bps());
         let within_bps = reading.carried_bps * (1.0 - beliefs.own_loss);
         // No line on sale is this slow, unless the application or the edge holds the console back.
@@ -174,7 +177,16 @@ impl RateController {
         true
     }
 
+    /// A lower-effort class that neighbours starve is a cap on multicast too, but unicast would pass it at
+    /// their cost. Unlike a home's policer it has a queue, and the edge may know that its link is crowded.
+    fn may_be_starved_class(&self) -> bool {
+        self.link.is_lower_effort && (self.link.is_crowded || !self.beliefs.is_policed)
+    }
+
     pub(super) fn review_cap(&mut self, mut capped: Capped, view: &View<'_>) {
+        if self.may_be_starved_class() {
+            return self.settle(capped.within);
+        }
         let (View { gauge, window, age, .. }, rate) = (view, self.rate());
         let unicast_bits = self.unicast_bits();
         let Capped { within, within_bps, .. } = capped;

@@ -28,7 +28,8 @@ impl RateController {
             return false;
         }
         let beliefs = &self.beliefs;
-        beliefs.available_bps < FULL * beliefs.line_bps
+        !self.may_ride()
+            && beliefs.available_bps < FULL * beliefs.line_bps
             && !beliefs.is_recalled
             && self.menu.leave_delay == 0.0
             && self.probing.can_pay(self.now)

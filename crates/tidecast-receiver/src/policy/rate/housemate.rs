@@ -183,6 +183,12 @@ mod tests {
     }
 
     #[test]
+    fn a_follower_fills_a_line_of_which_its_leader_takes_half() {
+        let held = follow(96.0, 40, 40);
+        assert!(held.iter().sum::<f64>() > 0.85 * 96.0 * 40.0, "{held:?}");
+    }
+
+    #[test]
     fn a_follower_soon_gets_its_rate_back_when_its_leader_is_capped() {
         let held = follow(50.0, 10, 30);
         assert!(held[17..].iter().all(|it| *it > 45.0), "{held:?}");

@@ -23,6 +23,7 @@ mod follow;
 mod gauge;
 mod housemate;
 mod probing;
+mod ride;
 mod search;
 mod share;
 mod state;
@@ -275,6 +276,7 @@ impl RateController {
             self.beliefs.doubt_findings();
         }
         (self.now, self.link, self.probing.is_crowded) = (now, link, link.is_crowded);
+        self.probing.is_link_short = link.is_crowded || link.is_short;
         (self.unicast_bytes, self.missing_bytes) = (unicast_bytes, missing_bytes);
         if self.menu != menu {
             self.refit(menu);
@@ -323,12 +325,14 @@ impl RateController {
         };
         let mut path_delay = None;
         match self.state {
-            State::Steady | State::Fallback(Fallback::Capped(_)) if !view.is_settled => {}
+            State::Steady | State::Ride | State::Fallback(Fallback::Capped(_))
+                if !view.is_settled => {}
             State::Fallback(Fallback::Stuck) => {}
             State::Climb(climb) => self.review_climb(climb, &view, gateway),
             State::Search(search) => self.review_search(search, &view, gateway),
             State::Drain(drain) => path_delay = self.review_drain(drain, &view, gateway),
             State::Steady => self.review_steady(&view, conditions.spare_unicast),
+            State::Ride => self.review_ride(&view),
             State::Follow(follow) => self.review_follow(follow, &view),
             State::Share(share) => path_delay = self.review_share(share, &view, gateway),
             State::Fallback(Fallback::Capped(capped)) => self.review_cap(capped, &view),
@@ -414,7 +418,7 @@ impl RateController {
             State::Fallback(Fallback::Silent) => self.least_layers(),
             State::Share(Share::Opening) if self.is_brief() => return self.rise_to_line(),
             State::Share(share) => self.share_layers(share),
-            State::Steady => self.fit(),
+            State::Steady | State::Ride => self.fit(),
             State::Follow(_) if !menu.allows(self.layers) => return self.settle(fit(self.layers)),
             _ if self.layers.is_empty() => self.least_layers(),
             // A limit held it below what any line carries, where each step takes seconds to judge.

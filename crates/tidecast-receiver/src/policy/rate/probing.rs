@@ -14,6 +14,8 @@ pub(super) struct Probing {
     pub next: Time,
     /// Whether one of the console's links has lately been full.
     pub is_crowded: bool,
+    /// Whether one has, or has closed some layers.
+    pub is_link_short: bool,
     pub has_probed: bool,
     /// When the available rate last moved far, and to what.
     moved: (Time, f64),
@@ -98,7 +100,7 @@ impl Probing {
             // A probe that fails is wasted for as long as its leave takes.
             true if menu.leave_delay > 0.0 => (soon, later),
             true => (STEADY_SPAN, soon),
-            false if beliefs.limit < Limit::Confirmed && self.is_crowded => (ROUND, soon),
+            false if beliefs.limit < Limit::Confirmed && self.is_link_short => (ROUND, soon),
             // The first measurement of a line is the roughest.
             false if menu.leave_delay > 0.0 && !self.has_probed => (later, later),
             false if menu.leave_delay > 0.0 || beliefs.is_policed => (2 * DOUBT, latest),

@@ -89,7 +89,12 @@ impl RateController {
                 self.keep_half()
             }
             Share::Lull if view.is_policed() => self.review_policed_lull(view),
-            Share::Lull => self.review_lull(view),
+            Share::Lull => {
+                self.review_lull(view);
+                if self.state == State::Share(Share::Half) {
+                    self.beliefs.fading_mut().note_failed_lull(self.now);
+                }
+            }
         }
         None
     }
@@ -133,6 +138,7 @@ impl RateController {
         let queue = if view.age > LULL.1 && is_standing { view.monitor.queue() } else { 0.0 };
         if queue > gauge.threshold() {
             self.beliefs.see_rival();
+            self.beliefs.fading_mut().exclude(self.now);
         } else if queue > gauge.threshold() / 2.0 {
             self.beliefs.rival_mut().has_left_trace = true;
         }
@@ -221,6 +227,15 @@ impl RateController {
     /// Begins a lull if the line has been calm for long enough, and returns whether it has.
     fn begin_lull(&mut self, view: &View<'_>) -> bool {
         let (View { gauge, clear, .. }, rival) = (view, self.beliefs.rival);
+        // On a line that fades, a lull would soon meet a queue with no other download.
+        if self.may_ride() {
+            if !view.window.last(SILENCE).is_some_and(|it| gauge.is_calm(&it)) {
+                return false;
+            }
+            self.beliefs.fading_mut().doubt(self.now);
+            self.beliefs.forget_cuts();
+            return self.begin_ride();
+        }
         let is_clear = |it: &Window<'_>| !(it.is_veiled() && rival.has_left_trace);
         let calm = view.rested.last(rival.patience(LULL.0, 8)).filter(|it| gauge.is_calm(it));
         let is_calm = calm.is_some_and(|it| is_clear(&it)) && clear.covers(LULL.0);
@@ -229,7 +244,8 @@ impl RateController {
         // A try costs the other download seconds of its share, and is needless while its queue shows.
         let shows = clear.last(ROUND).is_some_and(|it| gauge.faintly_queued(&it) > LEAST_SHARE);
         let is_due = match view.is_policed() {
-            true => !shows && view.age > rival.patience(RETRY, 2),
+            // Below a crowded link, the tries that failed may have met that link's loss.
+            true => !shows && view.age > rival.patience(RETRY, if view.is_crowded { 1 } else { 2 }),
             false => is_calm && is_cheap && view.monitor.last_queue <= gauge.threshold(),
         };
         let layers = is_due.then(|| self.share_layers(Share::Lull));

@@ -15,6 +15,7 @@ pub(super) enum State {
     Search(Search),
     Drain(Drain),
     Steady,
+    Ride,
     Follow(Follow),
     Share(Share),
     Fallback(Fallback),
@@ -23,13 +24,13 @@ pub(super) enum State {
 impl State {
     /// Whether it means to hold its layers for long, with the line not over full.
     pub fn is_at_rest(&self) -> bool {
-        matches!(self, Self::Steady | Self::Share(_))
+        matches!(self, Self::Steady | Self::Ride | Self::Share(_))
     }
 
     /// Whether it has overfilled the line so far, or is about to, that a slow leave makes no difference.
     pub fn is_overfilling(&self) -> bool {
         match self {
-            Self::Steady | Self::Share(_) => false,
+            Self::Steady | Self::Ride | Self::Share(_) => false,
             Self::Climb(climb) => !climb.is_gentle(),
             Self::Drain(Drain { cause: Cause::Rise, congestion, .. }) => {
                 congestion.carried < 1.0 - PROBE_STEP.0

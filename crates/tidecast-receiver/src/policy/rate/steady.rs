@@ -78,6 +78,13 @@ impl RateController {
     }
 
     fn congested(&mut self, congestion: Congestion, view: &View<'_>) {
+        self.note_fade(congestion);
+        if !self.begin_ride() {
+            self.give_way(congestion, view);
+        }
+    }
+
+    pub(super) fn give_way(&mut self, congestion: Congestion, view: &View<'_>) {
         let (now, beliefs) = (self.now, view.beliefs);
         // BBR's queue may have hidden from the first climb. It shows within 10 s, at first crowds
         // nothing out, and comes back after a cut.

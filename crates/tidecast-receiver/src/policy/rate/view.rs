@@ -18,6 +18,8 @@ pub(crate) struct LinkWord {
     pub is_full: bool,
     /// Whether one has lately been full, so that word of new trouble will soon follow that.
     pub is_crowded: bool,
+    /// Whether one carries channels in a lower-effort class.
+    pub is_lower_effort: bool,
     /// When a link's trouble began or grew, if word of that has just come.
     pub troubled_since: Option<Time>,
 }

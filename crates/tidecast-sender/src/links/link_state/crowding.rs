@@ -9,7 +9,7 @@ use super::LinkState;
 use crate::base::tuning::{CHANNEL_FILL, CONTROL_BPS, MINORITY_SHARE};
 use crate::links::claims::rate;
 use crate::links::common_loss::{FEWEST_WITNESSES, Jury, read};
-use crate::links::congestion::{LinkPart, SlotReading, Verdict};
+use crate::links::congestion::{LinkPart, OVERFLOW, SlotReading, Verdict};
 use crate::links::division::Division;
 use crate::links::feedback::Workload;
 use crate::links::link_title::LinkTitle;
@@ -23,20 +23,59 @@ use crate::links::witnesses::Testimony;
 const LIGHT: (f64, usize) = (0.01, 6);
 /// A rise in its layers overflows a link within this long, if at all.
 const RISE: Duration = Duration::from_millis(1200);
+/// Nothing shows how many flows are behind neighbours' bursts, so they are taken for so many.
+const NEIGHBOURS: f64 = 8.0;
 /// A higher link explains a lower one's loss if it has this share of it.
 const EXPLAINED: f64 = 0.67;
 /// Its reading comes up to this much later.
 const LATER_ABOVE: Duration = Duration::from_secs(1);
 
 impl LinkState {
-    /// Takes in a sample from one of this edge's own witnesses, or from another edge's.
-    pub fn hear_sample(&mut self, now: Time, testimony: Testimony, is_own: bool) {
-        if self.own.consoles > 0
-            && let Some(title) = self.titles.get_mut(&testimony.title.key)
-        {
-            let sample = title.note_sample(now, testimony.sample);
-            self.samples.add(now, Testimony { sample, ..testimony }, is_own);
+    /// Takes in a sample from one of this edge's own witnesses, or from another edge's. A late one is
+    /// read at once, and this returns what its slot's witnesses have in common.
+    pub fn hear_sample(
+        &mut self,
+        now: Time,
+        testimony: Testimony,
+        is_own: bool,
+    ) -> Option<Testimony> {
+        let title = self.titles.get_mut(&testimony.title.key).filter(|_| self.own.consoles > 0)?;
+        if testimony.sample.is_late {
+            return self.hear_late_sample(now, testimony, is_own);
         }
+        let sample = title.note_sample(now, testimony.sample);
+        self.samples.add(now, Testimony { sample, ..testimony }, is_own);
+        None
+    }
+
+    fn hear_late_sample(
+        &mut self,
+        now: Time,
+        testimony: Testimony,
+        is_own: bool,
+    ) -> Option<Testimony> {
+        let (number, branches) = (testimony.sample.slot, self.all_witnesses());
+        self.late_samples.review(now);
+        self.late_samples.add(now, testimony, is_own);
+        let mut testimonies = self.late_samples.slots().find(|it| it.number == number)?.testimonies;
+        testimonies.retain(|it| it.branch.is_in(branches));
+        let (reading, mut common) = read(&testimonies, self.jury(branches))?;
+        if testimonies.len() >= self.fewest_witnesses(now) {
+            self.is_stirred |= self.congestion.note_late(now, &reading);
+        }
+        common.sample.is_late = true;
+        Some(common)
+    }
+
+    /// A bit for each, on any edge.
+    fn all_witnesses(&self) -> u64 {
+        let others = self.others.values().map(|(_, usage)| usage.witness_branches);
+        others.fold(self.witnesses.bits(), |all, bits| all | bits)
+    }
+
+    fn fewest_witnesses(&self, now: Time) -> usize {
+        let is_light = self.load_bps(now) < LIGHT.0 * self.room.bps(now) as f64;
+        if is_light && !self.room.lower_effort { LIGHT.1 } else { FEWEST_WITNESSES }
     }
 
     pub fn has_new_samples(&self) -> bool {
@@ -58,6 +97,7 @@ impl LinkState {
         let is_watched = self.supply.is_access && self.outlook.beat.is_some();
         let count = |it: u32| if is_watched { it } else { 0 };
         Workload {
+            links: 1,
             busy_links: self.is_busy().into(),
             consoles: count(self.own.consoles),
             witnesses: count(self.witnesses.bits().count_ones()),
@@ -68,11 +108,8 @@ impl LinkState {
     /// witnesses have in common, for the next of those.
     pub fn read_samples(&mut self, now: Time, lost_above: f64) -> Vec<Testimony> {
         self.samples.review(now);
-        let others = self.others.values().map(|(_, usage)| usage.witness_branches);
-        let branches = others.fold(self.witnesses.bits(), |all, bits| all | bits);
-        let jury = self.jury(branches);
-        let is_light = self.load_bps(now) < LIGHT.0 * self.room.bps(now) as f64;
-        let fewest = if is_light && !self.room.lower_effort { LIGHT.1 } else { FEWEST_WITNESSES };
+        let branches = self.all_witnesses();
+        let (jury, fewest) = (self.jury(branches), self.fewest_witnesses(now));
         let mut shown = Vec::new();
         for mut slot in self.samples.slots().filter(|it| !self.congestion.has_read(it.number)) {
             slot.testimonies.retain(|it| it.branch.is_in(branches));
@@ -88,9 +125,11 @@ impl LinkState {
     }
 
     /// The samples that the other edges need. A higher link is read only if nearly all its witnesses agree.
-    pub(super) fn tell_samples(&mut self) -> Vec<Testimony> {
+    pub(super) fn tell_samples(&mut self, now: Time) -> Vec<Testimony> {
         let own = self.jury(self.witnesses.bits());
-        self.samples.tell(if own.are_homes { 1 } else { Jury { are_homes: true, ..own }.quorum() })
+        let fewest = if own.are_homes { 1 } else { Jury { are_homes: true, ..own }.quorum() };
+        self.late_samples.review(now);
+        [self.samples.tell(fewest), self.late_samples.tell(fewest)].concat()
     }
 
     pub(super) fn demands(&self) -> Vec<Demand> {
@@ -126,10 +165,13 @@ impl LinkState {
             }
             Some(Verdict::Overflow { heard, loss, carried, is_brief }) => {
                 let (load_bps, mut least_bps) = (self.load_bps(heard - SLOT), self.least_bps());
-                // A brief overflow undoes a rise of the link's own layers, and no more.
+                // A brief overflow undoes a rise of the link's own layers. If it lost packets, they
+                // also give up what they hold beyond their share.
                 if is_brief {
                     let held_bps = |at| self.titles.values().map(|it| it.held_bps(at)).sum::<f64>();
-                    let before_bps = held_bps(heard - RISE);
+                    let gives_way = loss > OVERFLOW[0] && !self.room.lower_effort;
+                    let share_bps = if gives_way { self.share_bps() } else { f64::MAX };
+                    let before_bps = held_bps(heard - RISE).min(share_bps);
                     if held_bps(now) <= before_bps {
                         return;
                     }
@@ -142,6 +184,12 @@ impl LinkState {
             Some(Verdict::LosesAtAnyLoad { since }) => self.room.take_back(now, since),
             None => {}
         }
+    }
+
+    /// What its consoles would get by TCP beside [`NEIGHBOURS`].
+    fn share_bps(&self) -> f64 {
+        let consoles = f64::from(self.total.consoles);
+        self.supply.rate_bps as f64 * consoles / (consoles + NEIGHBOURS)
     }
 
     /// What it takes to keep every title's lowest layer open, with room to spare for the rest.

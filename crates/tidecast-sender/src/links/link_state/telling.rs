@@ -13,9 +13,9 @@ impl LinkState {
         self.telling.is_owed
     }
 
-    /// Whether to tell of it now, where words that can wait are this far apart.
-    pub fn is_word_due(&self, now: Time, gap: Duration) -> bool {
-        self.telling.is_urgent || now - self.telling.told >= gap
+    /// When to tell of it, where words that can wait are this far apart.
+    pub fn word_due(&self, gap: Duration) -> Time {
+        if self.telling.is_urgent { self.telling.told } else { self.telling.told + gap }
     }
 
     /// The other edges that have spoken of it.
@@ -36,7 +36,7 @@ impl LinkState {
     pub fn word(&mut self, now: Time) -> Word {
         let is_news = |it: &&super::LinkTitle| it.is_told || it.has_consoles();
         let titles = self.titles.values().filter(is_news).map(|it| (it.cost.key.0, it.own()));
-        let (titles, samples) = (titles.collect(), self.tell_samples());
+        let (titles, samples) = (titles.collect(), self.tell_samples(now));
         self.pass_over_word();
         self.telling.told = now;
         if !self.has_consoles() {

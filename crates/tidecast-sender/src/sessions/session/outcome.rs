@@ -71,7 +71,7 @@ impl Session {
         // A run that finds every block on its disk only checks a download that has been counted.
         let is_allowed = record.bytes.total() > 0 && stats.intake().allows(came, &record, ration);
         if is_allowed {
-            stats.note_ended(Ended::new(&record, &measured, ration.title_bytes));
+            stats.note_ended(Ended::new(&record, &measured, ration));
             let (elapsed_ms, tries) = (measured.elapsed_ms, record.repeats);
             stats.count_finished(came, record, Completion { download: id, elapsed_ms, tries });
         }
@@ -104,7 +104,7 @@ impl Session {
             // A holder is as likely to have gone on elsewhere.
             None if self.is_visit() => return,
             // It has moved, and its download goes on.
-            None if self.invited.is_some_and(|at| reported - at < PATIENCE) => return,
+            None if self.invited.is_some_and(|(at, _)| reported - at < PATIENCE) => return,
             None => "disconnected",
         };
         let symbol_size = self.grants.title().layout.symbol_size() as u64;

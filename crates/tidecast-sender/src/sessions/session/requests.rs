@@ -29,7 +29,11 @@ impl Session {
         tell: Tell<'_>,
     ) -> Result<(), Refusal> {
         let Context { moment: moment @ Moment { now, .. }, shared, fleet_view, .. } = context;
-        self.contact.heard = now;
+        self.contact.note_message(now);
+        let awaits_blocks =
+            matches!(message, Message::Own(Request::Fetch(_) | Request::Stalled(_)));
+        self.contact.is_owed_hold |=
+            context.strain == Strain::Swamped && (awaits_blocks || !self.sends_little());
         // A complaint may have left before the offer came.
         if !matches!(message, Message::Own(Request::Stalled(_))) {
             self.identity.begin(moment.catalogue, tell);
@@ -167,16 +171,7 @@ impl Session {
         if !self.progress.is_complete() {
             self.rotate(self.key_slot().unwrap_or(KEY_LEAD), context, tell);
         }
-        if self.invited.is_none()
-            && !self.is_visit()
-            && self.progress.is_worth_moving(&layout)
-            && let Some(home) = self.attachment.better_edge(&fleet_view.loads)
-            && let Some(address) = moment.catalogue.edges_on(self.stack).get(&home)
-        {
-            self.invited = Some(moment.now);
-            shared.stats.invitations.add(1);
-            tell(ToConsole::Own(Notice::HomeEdge(*address)));
-        }
+        self.send_home(context, tell);
     }
 
     /// Tells a console whose circuit breaker is open to hold off, or else that it may start again.

@@ -78,8 +78,8 @@ impl Session {
     /// Takes in what a new report means for its links.
     pub(super) fn follow_report(&mut self, path: PathReport) {
         self.progress.held = path.held & self.told_open();
-        let lines = self.attachment.table().lines(self.attachment.link());
-        self.claim = self.progress.claim(&self.grants.title().layout, lines);
+        let (links, link) = (self.attachment.table(), self.attachment.link());
+        self.claim = self.progress.claim(&self.grants.title().layout, links, link);
     }
 
     /// Brings its links up to date, and tells the console of any change that it would act on. The
@@ -102,7 +102,11 @@ impl Session {
         self.relays.follow_share(moment.now, &self.attachment, tell);
         let (told, told_spare, then) = self.told;
         let usable = |opening: Opening| opening.map(|open| open.min(layers.max(1)));
-        let acts_on = |it: LinkAdvice| (it.gaps & LayerSet::first(layers), it.is_witness, it.beat);
+        // Where a link is not watched and has other witnesses, one can wait for its next keys to learn that it is one.
+        let is_needed = self.attachment.has_few_members() && advice.is_witness;
+        let acts_on = |it: LinkAdvice| {
+            (it.gaps & LayerSet::first(layers), it.is_witness && is_needed, it.beat)
+        };
         let told_full_until = then + Duration::from_millis(self.told_advice.full_ms.into());
         let is_between_relays =
             |has_relays| (has_relays || told_spare.1) && !self.fetches.is_empty();

@@ -41,6 +41,17 @@ impl SessionTable {
         connections.tell(session_id, &ToConsole::Own(refusal));
     }
 
+    /// Takes back all that QUIC still holds for consoles. They ask for it again, and are checked then.
+    pub(super) fn drop_unsent_data(&mut self, connections: &mut dyn Connections) {
+        for (session_id, entry) in self.entries.iter_mut().enumerate() {
+            if let Some(Entry::Admitted(session)) = entry
+                && session.drop_fetches()
+            {
+                connections.drop_data(session_id);
+            }
+        }
+    }
+
     /// Takes a suspended console back. The caller must check its standing before anything else.
     pub(super) fn resume(
         &mut self,

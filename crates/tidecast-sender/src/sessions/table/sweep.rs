@@ -82,6 +82,7 @@ impl SessionTable {
         let most = SWEPT_AT_ONCE.max(std::mem::take(&mut self.overdue));
         let count = if self.has_backlog { self.unswept.min(most) } else { self.unswept };
         self.unswept -= count;
+        self.overload.note(moment.now, self.is_strained());
         let time = connections.time_of_day();
         let mut due = Vec::new();
         for _ in 0..count {
@@ -97,8 +98,7 @@ impl SessionTable {
                 Some(Entry::Waiting(_, rest)) => rest.lasts(self.outlook, time),
                 Some(_) => {
                     self.lulls[session_id].lasts(moment.now, &self.fleet_view.links)
-                        && self.strain != Strain::Swamped
-                        && !connections.is_deaf(session_id, moment.now)
+                        && !self.is_deaf(moment.now, session_id, connections)
                         && self.silence.pass_over(moment.now)
                 }
             };
@@ -152,6 +152,7 @@ impl SessionTable {
         blocks: &mut dyn Blocks,
         connections: &mut dyn Connections,
     ) -> Result<(), Refusal> {
+        let consoles = self.entries.len();
         match &mut self.entries[session_id] {
             Some(Entry::Waiting(waiter, rest)) => {
                 let (at, address) =
@@ -202,6 +203,12 @@ impl SessionTable {
                 // Multiples of the golden ratio spread evenly, however many there are.
                 let turn = (session_id as f64 * 0.618_033_988_749_895).fract() as f32;
                 session.review(turn, context, tell);
+                if self.overload.has_lasted(moment.now)
+                    && let Some(edge) = session.refuge(context)
+                    && self.overload.afford_invitation(moment.now, consoles)
+                {
+                    session.send_away(edge, context, tell);
+                }
                 // Recounting a crowd that waits for unicast would keep a shard behind.
                 if !self.has_backlog {
                     session.review_links(address, context, tell);
@@ -212,25 +219,27 @@ impl SessionTable {
         Ok(())
     }
 
+    fn is_deaf(&self, now: Time, session_id: SessionId, connections: &dyn Connections) -> bool {
+        !self.overload.doubts_deafness(now) && connections.is_deaf(session_id, now)
+    }
+
     fn review_contact(
         &mut self,
         now: Time,
         session_id: SessionId,
         connections: &mut dyn Connections,
     ) {
+        let is_deaf = self.is_deaf(now, session_id, connections);
         let Some(Entry::Admitted(session)) = &mut self.entries[session_id] else { return };
         if session.contact.is_held(now) {
             // Its few packets may be bare acknowledgements.
             session.contact.heard = session.contact.heard.max(connections.last_heard(session_id));
         }
-        // A thread whose socket overflows knows nothing of its consoles' lines and links.
-        let is_swamped = self.strain == Strain::Swamped;
-        if is_swamped {
+        // A thread whose socket overflows knows nothing of its consoles' lines.
+        if self.strain == Strain::Swamped {
             self.silence.note_outage(now);
         }
-        session.contact.is_deaf = !is_swamped
-            && connections.is_deaf(session_id, now)
-            && !session.contact.may_be_gone(now);
+        session.contact.is_deaf = is_deaf && !session.contact.may_be_gone(now);
         if session.contact.is_deaf && session.has_backlog(connections.acknowledged_bits(session_id))
         {
             session.contact.note_flood_of_data(now);

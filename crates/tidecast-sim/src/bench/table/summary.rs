@@ -1,4 +1,15 @@
-//! Sums a row's runs up as named figures. `docs/internals/table.md` says what each means.
+//! Sums a row's runs up as named figures. `docs/internals/table.md` has the main ones, and these are the others:
+//!
+//! - `over_best_p99` is of a console's stretch over its own best, and `worst_of_link` is the worst stretch against
+//!   what line and link allowed.
+//! - `regained_*` are the seconds after a link's collapse until a console holds 90% of its earlier rate for 5 s.
+//! - `carried` and `written` are what the line delivered and the drive wrote, in titles.
+//! - `longest_wait_s` is the longest that a console got nothing that it needed, and `last_wait_s` the median wait
+//!   from its last packet to a verified copy.
+//! - `rival_percent` and `rival_tenth_percent` are the share of a line that another download kept, at worst and in
+//!   the worst tenth.
+//! - `control_packets` are the small packets that edges sent and received, for each console in a minute.
+//! - `unheard_s` are the seconds of a stopped console's line that channels went on taking.
 
 use std::collections::BTreeSet;
 
