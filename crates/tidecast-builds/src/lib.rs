@@ -41,7 +41,8 @@ pub use install::{Install, InstallControl, InstallProgress, Installed};
 pub use launcher::{InvalidUrl, Launcher};
 pub use manifest::BuildId;
 pub use publish::{
-    Build, Contents, FrameMap, Gatherer, Listing, OutwardLinks, Release, Report, Task, Titles,
+    Build, Contents, FrameMap, Gatherer, Listing, OutwardLinks, ProvenFile, ProvenFiles, Release,
+    Report, Task, Titles,
 };
 pub use tidecast_wire::product::Product;
 pub use update::{Need, Onto, Plan, Replaced, Stage, put_back};

@@ -18,7 +18,7 @@ use super::scan::Build;
 use crate::compression::inflate_within;
 use crate::error::{Error, Result, cant, require};
 use crate::index::{Index, Part, Patch};
-use crate::manifest::{MAX_MANIFEST_BYTES, Manifest, PIECE, PieceHash, hash_piece};
+use crate::manifest::{BuildId, MAX_MANIFEST_BYTES, Manifest, PIECE, PieceHash, hash_piece};
 use crate::pack::{Buffers, Frame, Table};
 
 /// So many bytes of frames wait on the disk at a time.
@@ -125,13 +125,7 @@ impl<'a, T: Titles> Gatherer<'a, T> {
         let (part, file, range) = (origin.part, self.new_file()?, 0..origin.part.frames_at);
         self.titles.fetch(part, std::slice::from_ref(&range), &file)?;
         let head = origin.read(&file, 0, &range)?;
-        let (manifest, table) = head.split_at(part.table_at as usize);
-        let context = origin.base.map(|base| base.manifest.encode()).unwrap_or_default();
-        let manifest = Manifest::decode(&inflate_within(manifest, &context, MAX_MANIFEST_BYTES)?)?;
-        require(manifest.id() == index.build, "a title has another build than its index says")?;
-        let base_size = origin.base.map_or(0, Contents::size);
-        let table = Table::decode(table, part.frames_at..part.length, base_size, &manifest)?;
-        Ok((manifest, table))
+        Ok(decode_head(&head, part, origin.base, index.build)?)
     }
 
     /// Gives a place in the spool to each piece that the new build does not have.
@@ -192,6 +186,22 @@ impl Origin<'_> {
         file.read_exact_at(&mut bytes, offset).map_err(cant("read", "the spool"))?;
         Ok(self.part.open(range.start, bytes))
     }
+}
+
+/// The manifest and the table at the start of a title that gives `build` to those who have `base`.
+pub(super) fn decode_head(
+    head: &[u8],
+    part: &Part,
+    base: Option<&Contents>,
+    build: BuildId,
+) -> Result<(Manifest, Table)> {
+    let (manifest, table) = head.split_at(part.table_at as usize);
+    let context = base.map(|base| base.manifest.encode()).unwrap_or_default();
+    let manifest = Manifest::decode(&inflate_within(manifest, &context, MAX_MANIFEST_BYTES)?)?;
+    require(manifest.id() == build, "a title has another build than its index says")?;
+    let base_size = base.map_or(0, Contents::size);
+    let table = Table::decode(table, part.frames_at..part.length, base_size, &manifest)?;
+    Ok((manifest, table))
 }
 
 /// Takes what is lacking from another build. Each has its own spool, so that its room is freed with it.

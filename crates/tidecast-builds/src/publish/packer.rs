@@ -260,7 +260,7 @@ fn make_frame(base: Option<Base>, new: &Contents, pieces: &[Piece]) -> Result<Pa
     Ok((recipe, packed))
 }
 
-fn read_checked(build: &Contents, pieces: &[Piece]) -> Result<Vec<u8>> {
+pub(super) fn read_checked(build: &Contents, pieces: &[Piece]) -> Result<Vec<u8>> {
     let (mut reader, mut bytes, mut at) = (build.reader(), vec![0; length_of(pieces)], 0);
     for piece in pieces {
         let own = &mut bytes[at..][..piece.len];

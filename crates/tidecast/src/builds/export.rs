@@ -46,7 +46,7 @@ impl Exporter<'_> {
     fn publish(&self, report: Report) -> Result<Summary> {
         let Self { export, source, name, choices, .. } = *self;
         let product = choices.product()?;
-        let build = choices.read_folder(source, Owner::Export(export.folder()), report)?;
+        let (build, _) = choices.read_folder(source, Owner::Export(export.folder()), report)?;
         let catalogue = export.catalogue()?;
         self.check_name(&catalogue, (&build, &product))?;
         if !choices.dry_run {

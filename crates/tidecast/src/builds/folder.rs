@@ -11,7 +11,7 @@ use super::FolderOptions;
 use crate::note;
 use crate::output::counted;
 use crate::source::{Source, writers};
-use crate::stray_keys::{self, Owner};
+use crate::stray_keys::{self, Owner, Searched};
 
 const STILL_WRITTEN: &str = "a program is still writing it";
 /// Where systems of version control keep their history, which may have passwords and removed files.
@@ -57,7 +57,7 @@ impl FolderOptions {
         source: &Source,
         owner: Owner,
         report: Report,
-    ) -> Result<Build> {
+    ) -> Result<(Build, Searched)> {
         let folder = source.folder().context("it is gone")?.canonicalize()?;
         let (keys, whose) = match owner {
             Owner::Fleet(fleet, _) => (fleet.open()?.path().canonicalize()?, "fleet"),
@@ -86,7 +86,6 @@ impl FolderOptions {
             writers::check_files(listing.files())?;
         }
         let build = self.read(listing, report)?;
-        stray_keys::check_build(owner, build.listing().files())?;
         if let [first, ..] = build.omitted() {
             let links = counted(build.omitted().len() as u64, "outward link");
             note!("Left out {links}, such as {first:?}");
@@ -98,10 +97,11 @@ impl FolderOptions {
         if let Some(expected) = source.expect_size {
             ensure!(size == expected, "it has {size} bytes, and {expected} were expected");
         }
+        let searched = stray_keys::check_folder(owner, &build);
         if source.expect_hash.is_none() {
             build.listing().check_unchanged().context(STILL_WRITTEN)?;
         }
-        Ok(build)
+        Ok((build, searched?))
     }
 
     /// Fails unless the build is still what its folder holds. Patches have read earlier builds' bytes there too.

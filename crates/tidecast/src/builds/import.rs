@@ -1,16 +1,19 @@
 //! `tidecast import`: puts a bundle from an export on a fleet, with the very hashes that its mirror has.
 
+use std::fs::File;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
 use indicatif::DecimalBytes;
+use tidecast_builds::ProvenFiles;
 use tidecast_edge::admin::{Client, PublishOptions};
 use tidecast_wire::ids::Name;
 
 use super::spool::Spool;
 use super::upload::Uploader;
 use crate::export::bundle::Bundle;
+use crate::stray_keys::{self, Owner, Searched};
 use crate::titles::{Release, now, state};
 use crate::{FleetOption, note, print_json, say};
 
@@ -43,7 +46,9 @@ impl Import {
             let options = PublishOptions { channels: self.channels, release_at };
             // A bundle does not say whether its build is out, so it is never released by default.
             let (holds, is_preload) = (release_at.is_none(), bundle.is_preload());
-            let uploader = Uploader { client, name, options, holds, is_preload };
+            let searched =
+                self.search(client, &bundle).with_context(|| format!("can't import {name}"))?;
+            let uploader = Uploader { client, name, options, holds, is_preload, searched };
             let spool =
                 Spool::new(&std::env::temp_dir()).context("can't make a temporary folder")?;
             let titles = (&bundle.parts()[..], index, &index.preview());
@@ -57,6 +62,14 @@ impl Import {
         let news = if published.repeated { "Imported before" } else { "Imported" };
         note!("{news}: {}, {}", DecimalBytes(index.size), state(&published.title, now));
         Ok(say!("{}  {name}", index.build)?)
+    }
+
+    /// An export knows no fleet, so it could not look for this one's keys.
+    fn search(&self, client: &Client, bundle: &Bundle) -> Result<Searched> {
+        let path = bundle.file(&bundle.index.full);
+        let open = || anyhow::Ok(ProvenFiles::in_title(&bundle.index, File::open(&path)?)?);
+        let files = open().with_context(|| format!("can't read {}", path.display()))?;
+        stray_keys::check_build(Owner::Fleet(&self.fleet, client), &files)
     }
 
     /// Jobs that import every bundle are run again and again, and must not undo a withdrawal.

@@ -158,7 +158,7 @@ impl Publisher<'_> {
 
     fn publish(&self, choices: &FolderOptions, report: Report) -> Result<Summary> {
         let stated = choices.product()?;
-        let build =
+        let (build, searched) =
             choices.read_folder(self.source, Owner::Fleet(self.fleet, self.client), report)?;
         let parent = self.source.spool_folder()?;
         let spool = Spool::new(&parent).with_context(|| cant_write(&parent))?;
@@ -184,7 +184,8 @@ impl Publisher<'_> {
         check()?;
         let Self { client, name, options, .. } = *self;
         let holds = (choices.hold || choices.preload) && options.release_at.is_none();
-        let uploader = Uploader { client, name, options, holds, is_preload: choices.preload };
+        let uploader =
+            Uploader { client, name, options, holds, is_preload: choices.preload, searched };
         let upload = || -> Result<_> {
             let (published, mut sent) =
                 uploader.upload((release.parts(), &index, &preview), basis, spool.path(), check)?;

@@ -12,6 +12,7 @@ use tidecast_edge::admin::{
 use tidecast_fleet::HELD;
 use tidecast_wire::ids::Name;
 
+use crate::stray_keys::Searched;
 use crate::titles::{check_taken, put};
 
 pub(super) struct Uploader<'a> {
@@ -21,6 +22,7 @@ pub(super) struct Uploader<'a> {
     /// Whether the build waits for a branch.
     pub holds: bool,
     pub is_preload: bool,
+    pub searched: Searched,
 }
 
 impl Uploader<'_> {
@@ -34,6 +36,7 @@ impl Uploader<'_> {
         spool: &Path,
         last_check: impl Fn() -> Result<()>,
     ) -> Result<(Published, BTreeSet<Name>)> {
+        assert!(self.searched.build() == index.build, "another build was searched for keys");
         let titles = self.client.committed_titles(Some(self.name))?;
         let old = titles.into_iter().find(|title| title.name == *self.name);
         if let Some(TitleStatus { name, object, .. }) = old.clone()

@@ -2,9 +2,7 @@
 //!
 //! The time is linear in the file and in what it unpacks to, since only so many decoders read any one byte.
 
-use std::fs::File;
 use std::io::{self, BufRead, BufReader, Cursor, Read, Seek, SeekFrom};
-use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::LazyLock;
 
@@ -15,6 +13,7 @@ use rayon::prelude::*;
 use sevenz_rust2::{ArchiveReader, Password};
 use tidecast_trust::KeySearch;
 
+use super::read_at::ReadAt;
 use super::{lzma, zlib};
 
 const CHUNK_BYTES: u64 = 1 << 20;
@@ -133,14 +132,17 @@ struct Opened {
 struct Stream<'a> {
     search: &'a mut KeySearch,
     path: &'a Path,
-    file: &'a File,
+    file: &'a dyn ReadAt,
     layer: u8,
 }
 
 /// The `search`, with what a file holds. Its stretches are read side by side.
-pub fn search_file(search: &KeySearch, path: &Path) -> io::Result<KeySearch> {
-    let file = &File::open(path)?;
-    let length = file.metadata()?.len();
+pub fn search_file(
+    search: &KeySearch,
+    file: &(dyn ReadAt + Sync),
+    length: u64,
+    path: &Path,
+) -> io::Result<KeySearch> {
     let stretch = length.div_ceil(STRETCHES).max(LEAST_STRETCH);
     let search_stretch = |nth| {
         let (mut search, start) = (search.clone(), nth * stretch);
@@ -317,7 +319,7 @@ fn bytes_of<const N: usize>(stream: &mut impl Read) -> io::Result<[u8; N]> {
 
 /// A file from an offset on, as if that were its start.
 struct Tail<'a> {
-    file: &'a File,
+    file: &'a dyn ReadAt,
     start: u64,
     position: u64,
 }
@@ -336,7 +338,7 @@ impl Seek for Tail<'_> {
             SeekFrom::Start(at) => Some(at),
             SeekFrom::Current(by) => self.position.checked_add_signed(by),
             SeekFrom::End(by) => {
-                self.file.metadata()?.len().saturating_sub(self.start).checked_add_signed(by)
+                self.file.length()?.saturating_sub(self.start).checked_add_signed(by)
             }
         };
         let in_range = position.filter(|at| self.start.checked_add(*at).is_some());

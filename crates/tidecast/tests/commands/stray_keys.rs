@@ -79,6 +79,23 @@ fn a_games_own_key_is_published_unless_it_signs_tokens() {
 }
 
 #[test]
+fn a_bundle_is_searched_when_it_is_imported() {
+    let (work, _up) = Workdir::with_fleet();
+    let key = "openssl genpkey -algorithm ed25519 -out login.key; openssl pkey -in login.key -pubout -out login.pem";
+    // The key lies in a later frame, after pieces that repeat.
+    let pack = "(head -c 3M /dev/zero; head -c 7M /dev/urandom; gzip <login.key) >build/pack";
+    build_with(&work, &format!("{key}; {pack}"));
+    work.run("publish --export site build --name game-1 --hold");
+    work.run("publish --export site build --name game-2 --preload");
+    work.run("token-key add --fleet fleet login.pem --platform shop");
+    for name in ["game-1", "game-2"] {
+        let import = format!("import --fleet fleet site/private/bundles/{name}");
+        work.refuse(&import, "\"pack\" holds a private key that signs this fleet's tokens");
+    }
+    assert_eq!(work.run("list --fleet fleet --json"), "[]\n");
+}
+
+#[test]
 fn a_key_of_an_earlier_release_is_known_by_its_certificate_or_by_the_fleets_folder() {
     let (work, _up) = Workdir::with_fleet();
     let old = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/version-4.tar.xz");
