@@ -36,24 +36,38 @@ pub struct Import {
     json: bool,
 }
 
+/// What a fleet has of a build. Jobs that import every bundle are run again and again, and must leave that as it is.
+#[derive(PartialEq)]
+enum Standing {
+    New,
+    Listed,
+    Withdrawn,
+}
+
 impl Import {
     pub fn run(self) -> Result<()> {
         let bundle = Bundle::open(&self.bundle)?;
         let (name, index) = (bundle.name(), &bundle.index);
         let (published, now) = self.fleet.change(|client| {
-            self.check_not_withdrawn(client, name)?;
+            // The leader refuses the index if another command changes the build from here on.
+            let standing = Standing::of(client, name)?;
+            let keeps_withdrawal = !self.restore;
+            ensure!(
+                !keeps_withdrawal || standing != Standing::Withdrawn,
+                "the fleet has withdrawn {name}. --restore brings it back"
+            );
             let release_at = self.release.time(client, name)?;
             let options = PublishOptions { channels: self.channels, release_at };
             // A bundle does not say whether its build is out, so it is never released by default.
-            let (holds, is_preload) = (release_at.is_none(), bundle.is_preload());
+            let holds = release_at.is_none() && standing != Standing::Listed;
+            let is_preload = bundle.is_preload();
             let searched =
                 self.search(client, &bundle).with_context(|| format!("can't import {name}"))?;
             let uploader = Uploader { client, name, options, holds, is_preload, searched };
             let spool =
                 Spool::new(&std::env::temp_dir()).context("can't make a temporary folder")?;
             let titles = (&bundle.parts()[..], index, &index.preview());
-            let uploaded = uploader
-                .upload(titles, None, spool.path(), || self.check_not_withdrawn(client, name));
+            let uploaded = uploader.upload(titles, None, spool.path(), || Ok(()));
             Ok((uploaded.with_context(|| format!("can't import {name}"))?.0, now(client)))
         })?;
         if self.json {
@@ -71,15 +85,16 @@ impl Import {
         let files = open().with_context(|| format!("can't read {}", path.display()))?;
         stray_keys::check_build(Owner::Fleet(&self.fleet, client), &files)
     }
+}
 
-    /// Jobs that import every bundle are run again and again, and must not undo a withdrawal.
-    fn check_not_withdrawn(&self, client: &Client, name: &Name) -> Result<()> {
+impl Standing {
+    fn of(client: &Client, name: &Name) -> Result<Self> {
         let titles = client.committed_titles(Some(name))?;
-        let is_withdrawn = titles.iter().any(|title| title.name == *name && title.withdrawn);
-        ensure!(
-            self.restore || !is_withdrawn,
-            "the fleet has withdrawn {name}. --restore brings it back"
-        );
-        Ok(())
+        Ok(match titles.iter().find(|title| title.name == *name) {
+            Some(index) if index.withdrawn => Self::Withdrawn,
+            Some(_) => Self::Listed,
+            None if titles.iter().any(|part| part.withdrawn) => Self::Withdrawn,
+            None => Self::New,
+        })
     }
 }
