@@ -474,7 +474,7 @@ impl Disk for Folder {
     }
 
     fn traces(&mut self) -> Result<Traces> {
-        records::traces(&self.path).map_err(cant("read the record beside", self.path.display()))
+        Ok(records::traces(&self.path))
     }
 
     fn record(&mut self) -> Result<Vec<u8>> {

@@ -1,16 +1,17 @@
 //! Where a folder's record is kept, and what is left to go by without it.
 
 use std::fs::{self, File};
-use std::io::{self, ErrorKind, Write};
-use std::os::unix::fs::{MetadataExt, PermissionsExt, fchown};
+use std::io::{self, ErrorKind, Read, Write};
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt, fchown};
 use std::path::{Path, PathBuf};
 
 use cap_std::fs::{Dir, OpenOptions};
 use rustix::fs::{XattrFlags, fgetxattr, fsetxattr};
 use rustix::io::Errno;
+use rustix::process::geteuid;
 
 use super::operations::Traces;
-use crate::manifest::WORK;
+use crate::manifest::{MAX_MANIFEST_BYTES, WORK};
 
 /// It is inside the folder, so that it is copied, moved and deleted with its game. Versions up to 0.6 look here first.
 pub const RECORD: &str = ".tidecast/installed";
@@ -55,16 +56,28 @@ fn share_like(folder: &File, work: &File) -> io::Result<()> {
     fchown(work, Some(like.uid()), None)
 }
 
-pub fn traces(folder: &Path) -> io::Result<Traces> {
-    let path = beside(folder);
-    let record = if path.is_file() { read(|| fs::read(&path))? } else { None };
+pub fn traces(folder: &Path) -> Traces {
+    let record = outer(folder).or_else(|_| outer(folder));
     let label = File::open(folder).map(|it| label(&it)).unwrap_or_default();
-    Ok(Traces { record: record.unwrap_or_default(), label })
+    Traces { record: record.unwrap_or_default(), label }
+}
+
+/// The record that a version before 0.7 left beside the folder. A record says which files an update may delete, and
+/// anyone may be able to make a file there. So it counts only if it is the folder's owner's, this user's or root's.
+fn outer(folder: &Path) -> io::Result<Vec<u8>> {
+    let flags = libc::O_NOFOLLOW | libc::O_NONBLOCK;
+    let mut file = File::options().read(true).custom_flags(flags).open(beside(folder))?;
+    let (found, mut bytes) = (file.metadata()?, Vec::new());
+    let is_trusted = [folder.metadata()?.uid(), geteuid().as_raw(), 0].contains(&found.uid());
+    if is_trusted && found.is_file() && found.len() <= MAX_MANIFEST_BYTES as u64 {
+        file.read_to_end(&mut bytes)?;
+    }
+    Ok(bytes)
 }
 
 /// It would be believed again if the inner one were deleted.
 pub fn remove_outer(folder: &Path) {
-    if traces(folder).is_ok_and(|traces| traces.record.starts_with(RECORD_MAGIC)) {
+    if outer(folder).is_ok_and(|record| record.starts_with(RECORD_MAGIC)) {
         let _its_folder_may_be_anothers = fs::remove_file(beside(folder));
     }
 }
