@@ -2,6 +2,7 @@
 //!
 //! Credentials never leave the server that they were given for, and no error repeats a URL, which may be signed.
 
+mod sigpipe;
 mod tunnel;
 
 use std::env;
@@ -21,6 +22,7 @@ use rustls::pki_types::pem::PemObject;
 use tokio::runtime::{Builder, Runtime};
 use tokio::time::timeout;
 
+use crate::sigpipe::Shield;
 use crate::tunnel::{Tunnel, proxy_for};
 
 const MAX_REDIRECTS: usize = 10;
@@ -123,6 +125,7 @@ impl Client {
 
     /// Waits for `work`, and meanwhile runs the connections and any tasks that were spawned on them.
     pub fn block_on<T>(&self, work: impl Future<Output = T>) -> T {
+        let _shield = Shield::raise();
         self.runtime.as_ref().expect("it is not being dropped").block_on(work)
     }
 
