@@ -55,6 +55,10 @@ pub struct BranchFile {
     /// For a build or its preview, the branches that have it. A player who is refused one is not told its builds.
     #[n(4)]
     pub branches: Vec<NameMark>,
+    /// For a branch or its preview, the other branches that lead to the same build. For a build that no branch has,
+    /// as after a rollback, the branches of its product. Version 0.7 neither writes nor reads this.
+    #[n(5)]
+    pub peers: Option<Vec<NameMark>>,
 }
 
 /// Stands for a name, and does not give a private branch's away.
@@ -178,7 +182,8 @@ mod tests {
         let [key, other] = [1, 2].map(|it| Ed25519KeyPair::from_seed_unchecked(&[it; 32]).unwrap());
         let (name, keys) = ("live".parse().unwrap(), [MirrorKey::of(&other), MirrorKey::of(&key)]);
         let branches = vec![NameMark::of(&name)];
-        let file = BranchFile { name, signed: 5, expires: 9, index: Some(vec![7; 20]), branches };
+        let (index, peers) = (Some(vec![7; 20]), Some(branches.clone()));
+        let file = BranchFile { name, signed: 5, expires: 9, index, branches, peers };
         let bytes = file.sign(&key);
         assert_eq!(BranchFile::read(&bytes, &keys), Ok(file));
         assert_eq!(BranchFile::read(&bytes, &keys[..1]), Err(BranchFileError::Unsigned));

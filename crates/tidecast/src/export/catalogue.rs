@@ -78,6 +78,34 @@ impl Catalogue {
         self.branches.values().any(|branch| branch.current(AS_LISTED) == Some(build))
     }
 
+    /// The [`branches`](tidecast_wire::mirror::BranchFile::branches) of a name's file.
+    pub fn branches_with(&self, name: &Name) -> Vec<&Name> {
+        let build = name.owner().unwrap_or_else(|| name.clone());
+        self.branches_where(|branch| branch.ever_has(&build))
+    }
+
+    /// Its [`peers`](tidecast_wire::mirror::BranchFile::peers). It never has both.
+    pub fn peers_of(&self, name: &Name) -> Vec<&Name> {
+        let whole = name.owner().unwrap_or_else(|| name.clone());
+        let leads_to = |branch: &Branch| match name.is_preview() {
+            true => branch.next.as_ref().map(|next| next.build.clone()),
+            false => branch.current(AS_LISTED).cloned(),
+        };
+        let product_of = |build: &Name| self.build(build).map(|it| &it.product);
+        let peers = match self.branches.get(&whole) {
+            Some(own) => self.branches_where(|other| leads_to(other) == leads_to(own)),
+            None if self.branches_with(name).is_empty() => self.branches_where(|branch| {
+                branch.last_move().is_some_and(|last| product_of(&last.build) == product_of(&whole))
+            }),
+            None => Vec::new(),
+        };
+        peers.into_iter().filter(|peer| **peer != whole).collect()
+    }
+
+    fn branches_where(&self, fits: impl Fn(&Branch) -> bool) -> Vec<&Name> {
+        self.branches.iter().filter(|(_, branch)| fits(branch)).map(|(name, _)| name).collect()
+    }
+
     /// Makes the moves and releases that are due, and returns the builds that this releases.
     pub fn settle(&mut self, now: u64) -> Vec<Name> {
         // This puts the steps in order, even within a second or if the clock goes back.

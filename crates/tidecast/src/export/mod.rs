@@ -5,30 +5,40 @@
 //! | `private/catalogue.json` | Which builds are released, and the branches |
 //! | `private/bundles/BUILD` | A build's index and parts, which fleets import |
 //! | `private/signing.key` | The key that signs branch files |
+//! | `private/lock` | Nothing. Each step locks it |
 //! | `public` | What players may have. It follows from the rest |
 //!
 //! Every step saves the catalogue before it touches the public tree. So a byte is there only once its release is
 //! durable, and the next step finishes one that was cut short.
 
+mod access;
 pub mod bundle;
 pub mod catalogue;
+mod clearing;
+mod last_step;
 pub mod public;
 pub mod steps;
 
-use std::fs::{self, DirBuilder, File};
+use std::fs::{self, DirBuilder, File, TryLockError};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
+use std::thread;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use tidecast_console::MirrorKey;
-use tidecast_trust::{MirrorSigner, read_text, write_private};
+use tidecast_trust::{MirrorSigner, create_private, read_text, write_private};
 use tidecast_wire::ids::Name;
 use tidecast_wire::mirror::file_name;
 
+use self::access::Access;
 use self::bundle::Bundle;
 use self::catalogue::Catalogue;
 use crate::note;
 use crate::titles::own_time;
+
+/// How long a step waits for one of version 0.7, whose lock any user of the machine can take.
+const OLD_LOCK_WAIT: Duration = Duration::from_secs(10);
 
 pub struct Export {
     folder: PathBuf,
@@ -54,19 +64,24 @@ impl Export {
     pub fn create(&self) -> Result<()> {
         let cant = || format!("can't make an export in {}", self.folder.display());
         fs::create_dir_all(&self.folder).with_context(cant)?;
-        let _lock = self.lock()?;
+        let is_empty = fs::read_dir(self.public()).map_or(true, |mut files| files.next().is_none());
         if self.exists() {
             return Ok(());
         }
         // The first step would delete whatever is there, since its catalogue has none of it.
         ensure!(
-            fs::read_dir(self.public()).map_or(true, |mut files| files.next().is_none()),
+            is_empty,
             "{} has files, but {} is missing. Restore the private folder, or export to a new one",
             self.public().display(),
             self.catalogue_path().display()
         );
         DirBuilder::new().recursive(true).mode(0o700).create(self.bundles()).with_context(cant)?;
-        self.save(&Catalogue::default())?;
+        let access = Access::of(&self.folder).with_context(cant)?;
+        [self.private(), self.bundles()].iter().try_for_each(|it| access.give_owner_at(it))?;
+        let _lock = self.lock()?;
+        if !self.exists() {
+            self.save(&Catalogue::default())?;
+        }
         Ok(File::open(&self.folder)?.sync_all()?)
     }
 
@@ -105,7 +120,10 @@ impl Export {
         let _lock = self.lock()?;
         let (mut catalogue, signer) = (self.catalogue()?, self.signer()?);
         public::check_not_ahead(self, &catalogue)?;
+        last_step::check_none_is_lost(self, &catalogue)?;
+        let listed = catalogue.builds.len();
         edit(&mut catalogue)?;
+        catalogue.builds[listed..].iter().try_for_each(|new| self.adopt_bundle(&new.name))?;
         for build in catalogue.settle(own_time()) {
             note!("Released {build}");
         }
@@ -132,7 +150,7 @@ impl Export {
     }
 
     fn signer(&self) -> Result<MirrorSigner> {
-        let path = self.private().join("signing.key");
+        let path = self.signer_path();
         // A new key would shut out every launcher, so only an export with no build yet gets one.
         match path.exists() || !self.catalogue()?.builds.is_empty() {
             true => Ok(MirrorSigner::load(&path)?),
@@ -140,9 +158,34 @@ impl Export {
         }
     }
 
-    fn lock(&self) -> Result<File> {
-        let locked = File::open(&self.folder).and_then(|folder| folder.lock().map(|()| folder));
-        locked.with_context(|| format!("can't lock {}", self.folder.display()))
+    fn adopt_bundle(&self, build: &Name) -> Result<()> {
+        let (access, folder) = (Access::of(&self.bundles())?, self.bundle_path(build));
+        fs::read_dir(&folder)?.try_for_each(|file| access.give_owner_at(&file?.path()))?;
+        Ok(access.give_owner_at(&folder)?)
+    }
+
+    /// The lock is on a file, since a shared disk does not pass that of a folder on to other machines.
+    fn lock(&self) -> Result<[File; 2]> {
+        let (path, export) = (self.private().join("lock"), self.folder.display());
+        create_private(&path)?;
+        let lock = || {
+            let file = File::options().write(true).open(&path)?;
+            if file.try_lock().is_err() {
+                note!("Waiting for another command on {export}");
+                file.lock()?;
+            }
+            let (folder, began) = (File::open(&self.folder)?, Instant::now());
+            let is_held = || matches!(folder.try_lock(), Err(TryLockError::WouldBlock));
+            if is_held() {
+                note!("Waiting up to {OLD_LOCK_WAIT:?} for a program that has locked {export}");
+            }
+            while is_held() && began.elapsed() < OLD_LOCK_WAIT {
+                thread::sleep(Duration::from_millis(50));
+            }
+            // The folder is let go first, so that the next step does not find it held.
+            std::io::Result::Ok([folder, file])
+        };
+        lock().with_context(|| format!("can't lock {}", path.display()))
     }
 
     fn save(&self, catalogue: &Catalogue) -> Result<()> {
@@ -151,6 +194,10 @@ impl Export {
 
     fn bundles(&self) -> PathBuf {
         self.private().join("bundles")
+    }
+
+    fn signer_path(&self) -> PathBuf {
+        self.private().join("signing.key")
     }
 
     fn catalogue_path(&self) -> PathBuf {

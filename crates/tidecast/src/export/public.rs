@@ -3,10 +3,10 @@
 //! It takes down first, so that no other trouble holds a withdrawal up. It then adds parts, and only then the branch
 //! files that lead to them. Each file and each part's folder gets its name when it is whole and durable.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
@@ -21,8 +21,10 @@ use tidecast_wire::mirror::{
 };
 use tidecast_wire::proof::{Node, block_hash, lone_block_hash};
 
-use super::Export;
+use super::access::Access;
 use super::catalogue::{Catalogue, Entry, Release};
+use super::clearing::{clear_names, clear_titles};
+use super::{Export, last_step};
 use crate::branches::AS_LISTED;
 
 /// Where a file or a folder is made. Like all else in the tree, it only ever has what players may have.
@@ -54,11 +56,17 @@ struct Tree<'a> {
 
 pub fn update(export: &Export, catalogue: &Catalogue, signer: &MirrorSigner) -> Result<()> {
     let tree = Tree { root: export.public(), catalogue, signer };
-    [NAMES, TITLES].iter().try_for_each(|it| fs::create_dir_all(tree.root.join(it)))?;
+    if !tree.root.exists() {
+        fs::create_dir(&tree.root)?;
+        Access::of(export.folder())?.give_owner_at(&tree.root)?;
+    }
+    let access = Access::of(&tree.root)?;
+    [NAMES, TITLES].iter().try_for_each(|it| access.create_folder(&tree.root.join(it)))?;
     let names = names(catalogue);
-    tree.take_down(&names)?;
+    let (mut indexes, mut first_error) = (BTreeMap::new(), tree.take_down(&names));
+    let last_step = last_step::text(export, catalogue)?;
+    first_error = first_error.and(tree.write(last_step::PATH, last_step.as_bytes()));
     tree.write_marker(MARKER_PATH)?;
-    let (mut indexes, mut first_error) = (BTreeMap::new(), Ok(()));
     for build in &catalogue.builds {
         match tree.add_parts(export, build).with_context(|| format!("can't export {}", build.name))
         {
@@ -146,10 +154,11 @@ impl Tree<'_> {
         let has_parts = |it: &&Entry| matches!(showing(it), Showing::Preload | Showing::Everything);
         let owners = self.catalogue.builds.iter().filter(has_parts).map(|build| &build.name);
         // On a full disk, only this makes room for the files that follow.
-        keep_only(&self.root.join(TITLES), owners)?;
-        keep_only(&self.root.join(NAMES), names.keys())?;
-        let mut withdrawn = names.iter().filter(|(_, it)| matches!(it, Target::Withdrawal));
-        withdrawn.try_for_each(|(name, _)| self.write_name(name, None))
+        let builds = self.catalogue.builds.iter().map(|build| &build.name);
+        let cleared = clear_titles(&self.root.join(TITLES), owners, builds)
+            .and(clear_names(&self.root.join(NAMES), names.keys()));
+        let withdrawn = names.iter().filter(|(_, it)| matches!(it, Target::Withdrawal));
+        withdrawn.map(|(name, _)| self.write_name(name, None)).fold(cleared, Result::and)
     }
 
     /// Adds those of a bundle's parts that players may have, and returns its index if they have any.
@@ -187,12 +196,17 @@ impl Tree<'_> {
             return Ok(());
         }
         let (source, unfinished) = (File::open(source)?, self.unfinished()?);
-        fs::create_dir(&unfinished)?;
+        let access = Access::of(&self.root.join(TITLES))?;
+        access.create_folder(&unfinished)?;
+        let write_durably = |name: &str, bytes: &[u8]| {
+            let mut file = access.create_file(&unfinished.join(name))?;
+            file.write_all(bytes).and_then(|()| file.sync_all())
+        };
         let span_length = Coding::new(&layout).span_len(0);
         let copy = |bytes: &mut Vec<u8>, chunk: u64| -> Result<Vec<Node>> {
             bytes.resize(length_of(chunk) as usize, 0);
             source.read_exact_at(bytes, chunk * CHUNK_BYTES)?;
-            write_durably(&unfinished.join(chunk.to_string()), bytes)?;
+            write_durably(&chunk.to_string(), bytes)?;
             if HashList::len_of(&layout) == 0 {
                 ensure!(lone_block_hash(bytes) == part.object, "it is damaged");
                 return Ok(Vec::new());
@@ -205,10 +219,10 @@ impl Tree<'_> {
         };
         let nodes: Result<Vec<_>> = chunks.into_par_iter().map_init(Vec::new, copy).collect();
         let hashes = HashList::prove(&layout, nodes?.concat()).context("it is damaged")?;
-        write_durably(&unfinished.join(HASHES), hashes.nodes().as_flattened())?;
+        write_durably(HASHES, hashes.nodes().as_flattened())?;
         sync(&unfinished)?;
         let owner = folder.parent().expect("it is in its build's folder");
-        fs::create_dir_all(owner)?;
+        access.create_folder(owner)?;
         remove(&folder)?;
         fs::rename(unfinished, &folder)?;
         Ok(sync(owner).and_then(|()| sync(&self.root.join(TITLES)))?)
@@ -216,10 +230,12 @@ impl Tree<'_> {
 
     fn write_name(&self, name: &Name, index: Option<Vec<u8>>) -> Result<()> {
         let (signed, expires) = (self.catalogue.signed, self.catalogue.expires);
-        let build = name.owner().unwrap_or_else(|| name.clone());
-        let having = self.catalogue.branches.iter().filter(|(_, branch)| branch.ever_has(&build));
-        let branches = having.map(|it| NameMark::of(it.0)).take(BranchFile::MAX_BRANCHES).collect();
-        let file = BranchFile { name: name.clone(), signed, expires, index, branches };
+        let marks = |names: Vec<&Name>| {
+            Vec::from_iter(names.into_iter().map(NameMark::of).take(BranchFile::MAX_BRANCHES))
+        };
+        let branches = marks(self.catalogue.branches_with(name));
+        let peers = Some(marks(self.catalogue.peers_of(name)));
+        let file = BranchFile { name: name.clone(), signed, expires, index, branches, peers };
         self.write(&mirror::name_path(name), &self.signer.sign(&file))
     }
 
@@ -231,13 +247,21 @@ impl Tree<'_> {
     fn write(&self, path: &str, bytes: &[u8]) -> Result<()> {
         let (unfinished, path) = (self.unfinished()?, self.root.join(path));
         let replace = || {
-            let mut file = File::create_new(&unfinished)?;
+            let access = Access::of(path.parent().expect("it is in the tree"))?;
+            let mut file = access.create_file(&unfinished)?;
             file.write_all(bytes)?;
-            // rsync and nginx tell versions apart by their length and the second of this time.
-            file.set_modified(SystemTime::UNIX_EPOCH + Duration::from_secs(self.catalogue.signed))?;
+            file.set_modified(self.time_for(&path))?;
             file.sync_all().and_then(|()| fs::rename(&unfinished, &path))
         };
         replace().with_context(|| format!("can't write {}", path.display()))
+    }
+
+    /// Two versions of a file mostly have one length. rsync and nginx then tell them apart by the second of this
+    /// time, and `aws s3 sync` by whether it is later than the last upload.
+    fn time_for(&self, path: &Path) -> SystemTime {
+        let at = |second| SystemTime::UNIX_EPOCH + Duration::from_secs(second);
+        let next_second = path.metadata().map_or(0, |last| last.mtime().max(0) as u64 + 1);
+        SystemTime::now().max(at(self.catalogue.signed.max(next_second)))
     }
 
     /// That path, with nothing there.
@@ -247,17 +271,6 @@ impl Tree<'_> {
     }
 }
 
-fn keep_only<'a>(folder: &Path, names: impl Iterator<Item = &'a Name>) -> Result<()> {
-    let kept = BTreeSet::from_iter(names.map(|name| folder.join(mirror::file_name(name))));
-    for entry in fs::read_dir(folder)? {
-        let path = entry?.path();
-        if !kept.contains(&path) {
-            remove(&path).with_context(|| format!("can't remove {}", path.display()))?;
-        }
-    }
-    Ok(sync(folder)?)
-}
-
 /// Removes a file or a folder, if it is there.
 pub fn remove(path: &Path) -> io::Result<()> {
     match path.symlink_metadata() {
@@ -265,11 +278,6 @@ pub fn remove(path: &Path) -> io::Result<()> {
         Ok(found) if found.is_dir() => fs::remove_dir_all(path),
         _ => fs::remove_file(path),
     }
-}
-
-fn write_durably(path: &Path, bytes: &[u8]) -> io::Result<()> {
-    let mut file = File::create_new(path)?;
-    file.write_all(bytes).and_then(|()| file.sync_all())
 }
 
 pub fn sync(folder: &Path) -> io::Result<()> {

@@ -4,7 +4,7 @@ use std::os::unix::fs::MetadataExt;
 use std::time::{Duration, Instant};
 
 use tidecast_builds::Index;
-use tidecast_wire::mirror::BranchFile;
+use tidecast_wire::mirror::{BranchFile, NameMark};
 
 use super::*;
 
@@ -208,4 +208,53 @@ fn the_next_key_is_known_before_it_signs() {
     assert_eq!(key(work), next);
     let file = fs::read(work.path("x/public/names/one")).unwrap();
     BranchFile::read(&file, &[next.parse().unwrap()]).unwrap();
+}
+
+#[test]
+fn a_private_folder_from_before_a_change_to_an_unreleased_build_releases_nothing() {
+    let work = &Workdir::new();
+    work.run(&format!("{} --release-in 1h", export_small(work, "one", "")));
+    work.run("branch set --export x live one --release-in 1h");
+    work.tool("cp", &["-a", "x/private", "backup"]);
+    let restore = || work.tool("sh", &["-c", "rm -r x/private && cp -a backup x/private"]);
+    for lost in ["withdraw one", "branch set live one --release-in 2h", "branch remove live"] {
+        work.run("refresh --export x");
+        restore();
+        work.run(&format!("{lost} --export x"));
+        restore();
+        work.refuse("refresh --export x", "has changed since the private folder was saved");
+        fs::remove_file(work.path("x/public/tidecast-last-step")).unwrap();
+    }
+}
+
+#[test]
+fn a_step_removes_only_what_an_export_makes() {
+    let work = &Workdir::new();
+    work.run(&export_small(work, "one", ""));
+    work.run("branch set --export x live one");
+    fs::create_dir(work.path("x/public/titles/next")).unwrap();
+    let own = ["names/index.html", "titles/.htaccess", "titles/next/.htaccess", "titles/one/notes"];
+    own.iter().for_each(|it| fs::write(work.path("x/public").join(it), "the studio's").unwrap());
+    work.run("branch remove --export x live");
+    work.run("withdraw --export x one");
+    let mut left = files_in(work, "x/public");
+    left.retain(|file| file != "names/one" && !file.starts_with("tidecast-"));
+    assert_eq!(left, own);
+}
+
+#[test]
+fn a_branch_file_lists_the_branches_whose_refusal_may_cover_it() {
+    let work = &Workdir::new();
+    ["one", "two"].iter().for_each(|name| _ = work.run(&export_small(work, name, "")));
+    work.run(&format!("{} --product other", export_small(work, "three", "")));
+    for step in ["set live one", "set live two", "back live", "set beta one", "set other three"] {
+        work.run(&format!("branch {step} --export x"));
+    }
+    let peers = |name: &str| {
+        let file = fs::read(work.path("x/public/names").join(name)).unwrap();
+        BranchFile::read(&file, &[]).unwrap().peers.unwrap()
+    };
+    let [beta, live] = ["beta", "live"].map(|it| NameMark::of(&it.parse().unwrap()));
+    let expected = [vec![beta], vec![beta, live], vec![], vec![]];
+    assert_eq!(["live", "two", "one", "other"].map(peers), expected);
 }
