@@ -15,7 +15,7 @@ use tidecast_wire::message::ALPN;
 use crate::application::{Application, Jobs};
 use crate::driver::{Driver, Observer, WAS_TUNNELLED};
 use crate::long_call::{Busy, telling, telling_while};
-use crate::mirror::{self, KnownPart, Wanted};
+use crate::mirror::{self, Goal, KnownPart, Wanted};
 use crate::resolver::Resolver;
 use crate::scratch::temporary;
 use crate::storage::{KeptRows, Settings};
@@ -70,6 +70,7 @@ pub struct Download {
     hurries_all_wanted: bool,
     only_looks: bool,
     installed: Option<Name>,
+    goal: Option<Goal>,
     takes_wanted_on_top: bool,
     outwaits_expiry: bool,
     /// Whether it has had every block, and its sink has since found some of them wrong.
@@ -181,6 +182,7 @@ impl Download {
             hurries_all_wanted: false,
             only_looks: false,
             installed: None,
+            goal: None,
             takes_wanted_on_top: false,
             outwaits_expiry: false,
             is_repairing: false,
@@ -230,6 +232,12 @@ impl Download {
     #[doc(hidden)]
     pub fn taking_wanted_on_top(self) -> Self {
         Self { takes_wanted_on_top: true, ..self }
+    }
+
+    /// For an install, once it has an index.
+    #[doc(hidden)]
+    pub fn towards(self, goal: Option<Goal>) -> Self {
+        Self { goal, ..self }
     }
 
     /// For an install: see [`Client::have_installed`].
@@ -410,7 +418,8 @@ impl Download {
         let Self { order, only_looks, settings, control, line, .. } = self;
         let mirror = order.mirror.as_ref().expect("no download turns to a mirror that it lacks");
         let (name, part, is_pinned) = (&order.name, order.part, order.is_pinned);
-        Wanted { mirror, name, part, is_pinned, only_looks: *only_looks, settings, control, line }
+        let (goal, only_looks) = (self.goal.as_ref(), *only_looks);
+        Wanted { mirror, name, part, goal, is_pinned, only_looks, settings, control, line }
     }
 
     fn fetch_from_fleet(

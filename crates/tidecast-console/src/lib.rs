@@ -58,7 +58,7 @@ pub use file_sink::{FileSink, ProvenReader};
 pub use last_report::flush_reports;
 pub use line::Line;
 #[doc(hidden)]
-pub use mirror::KnownPart;
+pub use mirror::{Goal, KnownPart, NamedBy, Relatives};
 pub use mirror::{Mirror, MirrorError};
 pub use paused::{Paused, discard, paused};
 pub use room::Room;

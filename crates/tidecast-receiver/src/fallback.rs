@@ -1,7 +1,8 @@
 //! When a console that has a provider may use its mirror, and how fast.
 //!
 //! - Only silence, a fleet with no majority, or being an outsider leads there.
-//! - A refusal that bars the mirror stands through any outage, until an edge serves the console again.
+//! - A refusal that bars the mirror stands through any outage, until an edge serves the console again. That of
+//!   a full fleet says nothing of what the console may have, so it ends after a minute.
 //! - An outage is a whole wait in which no edge has shown that it could serve. So one cut-off edge is none.
 //! - In an outage the rate is that of an edge's recent allowance, or else the profile's.
 //! - From the mirror, the console asks the fleet at random times, and returns at any other answer.
@@ -51,6 +52,8 @@ pub struct Fallback {
     newcomer: Allowance,
     given: Option<Given>,
     bar: Option<Refusal>,
+    /// When the bar ends, if it is a full fleet's.
+    full_until: Time,
     state: State,
     rng: SmallRng,
 }
@@ -92,10 +95,20 @@ fn bars(reason: Refusal) -> bool {
 }
 
 impl Fallback {
+    /// How long a full fleet's refusal bars the mirror.
+    pub const FULL_BAR: Duration = Duration::from_secs(60);
+
     /// A console that has not heard from the fleet, and so has only its profile's allowance.
     pub fn new(newcomer: Allowance, seed: u64) -> Self {
         let rng = SmallRng::seed_from_u64(seed);
-        Self { newcomer, given: None, bar: None, state: State::Served, rng }
+        Self {
+            newcomer,
+            given: None,
+            bar: None,
+            full_until: Time::default(),
+            state: State::Served,
+            rng,
+        }
     }
 
     /// Takes in an event of a download from the fleet, or of a check.
@@ -123,8 +136,9 @@ impl Fallback {
         }
     }
 
-    /// Takes in a refusal that an earlier run or another download was given, and that no edge has since lifted.
-    pub fn recall(&mut self, reason: Refusal) {
+    /// Takes in a refusal that an earlier run or another download was given `age` ago, and that no edge has since lifted.
+    pub fn recall(&mut self, now: Time, reason: Refusal, age: Duration) {
+        self.full_until = now + Self::FULL_BAR.saturating_sub(age);
         // A full fleet is the least of reasons, and hides no other.
         self.bar = self.bar.filter(|_| reason == Refusal::Overloaded).or(Some(reason));
         self.note_life();
@@ -142,6 +156,7 @@ impl Fallback {
 
     /// Does what is due, and says where bytes may come from.
     pub fn run(&mut self, now: Time) -> Way {
+        self.bar.take_if(|reason| *reason == Refusal::Overloaded && now >= self.full_until);
         match self.state {
             // A download that has stopped saying so, as when it is paused, knows nothing of the fleet.
             State::Waiting { last_sign, .. } if now - last_sign > LONGEST_SILENCE => {
@@ -178,7 +193,7 @@ impl Fallback {
             Refusal::Outsider => self.state = State::Outside,
             // That edge can't serve, and its operator may mean that none should.
             Refusal::Draining => {}
-            _ if bars(reason) => self.recall(reason),
+            _ if bars(reason) => self.recall(now, reason, Duration::ZERO),
             _ => self.note_life(),
         }
     }

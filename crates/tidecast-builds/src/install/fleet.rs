@@ -10,8 +10,8 @@ use std::time::{Duration, Instant};
 use std::{panic, slice};
 
 use tidecast_console::{
-    self as console, Control, Download, Event, FileSink, Line, Name, Order, ProvenReader, Refusal,
-    Sink, Sockets, Wait, no_thread,
+    self as console, Control, Download, Event, FileSink, Goal, Line, Name, NamedBy, Order,
+    ProvenReader, Refusal, Sink, Sockets, Wait, no_thread,
 };
 use tidecast_threads::{Stack, Task};
 use tidecast_wire::product::{Lineage, Product};
@@ -48,9 +48,20 @@ pub struct Fleet<'a> {
     pub full: Option<Part>,
     /// Whether that build is wanted only as what a branch names.
     pub follows_branch: bool,
+    /// It has one once it has an index.
+    pub goal: Option<Goal>,
     pub arriving: Option<Arriving>,
     /// It has one while a launcher has chosen a provider.
     pub watch: Option<Watch>,
+}
+
+/// An index, and what is known of it besides.
+pub struct Found {
+    pub index: Index,
+    /// Any product that the fleet has given its build.
+    pub given_product: Option<Product>,
+    /// Its bytes, if they came from the mirror.
+    pub from_mirror: Option<Arc<[u8]>>,
 }
 
 pub struct Arriving {
@@ -82,15 +93,21 @@ impl<S, F: FnOnce(Download, &mut dyn FnMut(Event)) -> Outcome<S> + Send + 'stati
 type Outcome<S> = std::result::Result<S, console::Error>;
 
 impl Fleet<'_> {
-    /// The wanted build's index, and any product that the fleet has given that build.
-    pub fn fetch_index(&mut self) -> Result<(Index, Option<Product>)> {
+    /// The wanted build's index.
+    pub fn fetch_index(&mut self) -> Result<Found> {
         self.watch.iter().for_each(Watch::forget_build);
-        let (index, product) = self.index_of(&self.order.name.clone(), Need::Essential)?;
-        self.watch.iter().for_each(|watch| watch.note_build(index.full.owner.clone()));
-        Ok((index, product))
+        self.goal = None;
+        let name = self.order.name.clone();
+        let found = self.index_of(&name, Need::Essential)?;
+        let build = found.index.full.owner.clone();
+        self.watch.iter().for_each(|watch| watch.note_build(build.clone()));
+        let by_branch = found.from_mirror.clone().filter(|_| name.whole() != build.as_str());
+        let named_by = by_branch.map(|index| NamedBy { branch: name, index });
+        self.goal = Some(Goal { build, named_by });
+        Ok(found)
     }
 
-    fn index_of(&mut self, name: &Name, need: Need) -> Result<(Index, Option<Product>)> {
+    fn index_of(&mut self, name: &Name, need: Need) -> Result<Found> {
         loop {
             let download = self.download(name.clone());
             // One byte more shows that a title is too long to be an index.
@@ -99,10 +116,13 @@ impl Fleet<'_> {
             match self.collect(&mut transfer) {
                 Err(error) if has_moved(&error) => {}
                 title => {
-                    return Ok((
-                        Index::decode(&title?.bytes[0])?,
-                        transfer.lineage.take().and_then(|it| it.product),
-                    ));
+                    let bytes = &title?.bytes[0];
+                    let is_mirrors = transfer.download.progress().mirror_bytes > 0;
+                    return Ok(Found {
+                        index: Index::decode(bytes)?,
+                        given_product: transfer.lineage.take().and_then(|it| it.product),
+                        from_mirror: is_mirrors.then(|| bytes[..].into()),
+                    });
                 }
             }
         }
@@ -110,7 +130,7 @@ impl Fleet<'_> {
 
     /// Ends its download, and forgets which build its last supplier named.
     pub fn end_leg(&mut self) {
-        (self.arriving, self.full, self.follows_branch) = (None, None, false);
+        (self.arriving, self.full, self.goal, self.follows_branch) = (None, None, None, false);
     }
 
     /// Does nothing for a while that grows with the `repeats` so far, unless the install is cancelled.
@@ -136,6 +156,7 @@ impl Fleet<'_> {
 
     fn download_of(&self, order: Order) -> Download {
         let download = Download::of(order).with_sockets(self.sockets).on_line(&self.line);
+        let download = download.towards(self.goal.clone());
         if self.outwaits_expiry { download.outwaiting_expiry() } else { download }
     }
 
@@ -263,7 +284,7 @@ impl Source for Fleet<'_> {
         if let Err(Error::Download(console::Error::Refused(Refusal::Withdrawn))) = found {
             self.watch.iter().for_each(|watch| watch.note_withdrawal(name));
         }
-        Ok(found?.0)
+        Ok(found?.index)
     }
 
     fn lineage(&mut self, installed: &Name) -> Result<Option<Lineage>> {
@@ -355,7 +376,8 @@ impl<S> Transfer<S> {
                 {
                     return Err(console::Error::Refused(why).into());
                 }
-                // The branch gave this build, so it may have left it. If not, the wait is for its index.
+                // Only an edge says these. The branch gave this build, so it may have left it.
+                // If not, the wait is for its index.
                 Ok(Event::Refused {
                     reason: Some(Refusal::NotEntitled | Refusal::NotReleased),
                     retry_after,

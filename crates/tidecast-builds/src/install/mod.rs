@@ -13,7 +13,7 @@ use std::path::{Path, PathBuf};
 use std::time::Instant;
 
 pub use control::{InstallControl, InstallProgress};
-use fleet::Fleet;
+use fleet::{Fleet, Found};
 use tidecast_console::{
     Error, Event, Line, Mirror, Name, ObjectId, Options, Order, Progress, Sockets,
 };
@@ -159,7 +159,7 @@ impl Install {
 
     /// Fetches only the build's index, which has its size and those of its patches.
     pub fn look_up(self, events: &mut dyn FnMut(Event)) -> Result<Index> {
-        self.with_fleet(events, |fleet| Ok(fleet.fetch_index()?.0))
+        self.with_fleet(events, |fleet| Ok(fleet.fetch_index()?.index))
     }
 
     /// Makes `folder` the build, and tells `events` on this thread what its downloads do meanwhile.
@@ -227,7 +227,13 @@ impl Install {
         let (expected, mut given_up, mut repeats) = (self.expected, None, 0);
         self.with_fleet(events, |fleet| {
             loop {
-                let (index, given) = fleet.fetch_index()?;
+                let Found { mut index, given_product, from_mirror } = fleet.fetch_index()?;
+                // A product decides which game may replace the folder, and a pin does not cover it.
+                let mirror = fleet.order.mirror.as_ref().filter(|_| from_mirror.is_some());
+                if mirror.is_some_and(|it| !it.vouches_for_indexes()) && expected_product.is_none()
+                {
+                    index.product = None;
+                }
                 if let Some(expected) = expected.filter(|expected| *expected != index.build) {
                     let (expected, offered) = (ObjectId(expected.0), ObjectId(index.build.0));
                     return Err(Error::UnexpectedHash { expected, offered }.into());
@@ -236,7 +242,10 @@ impl Install {
                 let request = Request {
                     branch: (name.whole() != index.full.owner.as_str()).then(|| name.clone()),
                     replace,
-                    product: agree(index.product.clone().or(given), expected_product.clone())?,
+                    product: agree(
+                        index.product.clone().or(given_product),
+                        expected_product.clone(),
+                    )?,
                     vouches_for_folder: expected_product.is_some(),
                     checks_fully,
                 };
@@ -273,6 +282,7 @@ impl Install {
             outwaits_expiry,
             last_heard: Instant::now(),
             full: None,
+            goal: None,
             follows_branch: false,
             arriving: None,
             watch: None,

@@ -3,16 +3,14 @@
 //!
 //! The install is turned under the same lock as the rule is changed, so no request reaches the mirror after a bar.
 
-use std::slice;
 use std::sync::{Arc, Mutex};
 
 use tidecast_console::{Download, Event, Fallback, Mirror, Name, Origin, Refusal, Way};
 use tidecast_net::now;
 use tidecast_wire::allowance::Allowance;
-use tidecast_wire::mirror::NameMark;
 
 use super::control::InstallControl;
-use crate::launcher::{Choice, Launcher, Provider, Refusals};
+use crate::launcher::{Choice, Launcher, Names, Provider, Refusals, Standing};
 use crate::lock::lock;
 use crate::update::is_withheld;
 
@@ -48,10 +46,9 @@ struct State {
     refusals: Option<Refusals>,
     /// Until this provider answers, the player may be a customer of these others.
     others_refusals: Vec<Refusals>,
-    /// The name that was asked for, and then that of the build which its index has led to.
-    names: Vec<Name>,
-    /// The build that a preload's index has led to.
-    preloaded: Option<Name>,
+    names: Names,
+    /// Whether an edge has shaken hands, and has not since refused or gone silent. Only its answers are sealed.
+    is_connected: bool,
     index: Index,
     has_answered: bool,
     /// Whether the fleet has said anything of the game since the install last turned to the mirror.
@@ -77,8 +74,8 @@ impl Watch {
             mirror: launcher.mirror().cloned(),
             refusals: refusals_of(&choice.provider),
             others_refusals: choice.silent.iter().filter_map(refusals_of).collect(),
-            names: vec![name],
-            preloaded: None,
+            names: Names { asked: name, build: None },
+            is_connected: false,
             index: Index::Awaited,
             has_answered: false,
             is_back: false,
@@ -102,27 +99,23 @@ impl Watch {
         let state = self.0.clone();
         download.observe(move |event| {
             let mut state = lock(&state);
-            let build = state.names.split_off(1);
+            let build = state.names.build.take();
             state.hear(event, Need::Essential);
-            state.names.extend(build);
+            state.names.build = build;
         })
     }
 
     /// Says that the index is about to be fetched. A refusal of the last build stays on the disk.
     pub fn forget_build(&self) {
         let mut state = lock(&self.0);
-        state.names.truncate(1);
-        state.preloaded = None;
+        state.names.build = None;
         state.index = Index::Awaited;
     }
 
-    /// Says that the index has come. A preload is not refused with its build, so that keeps only its own name.
+    /// Says that the index has come.
     pub fn note_build(&self, build: Name) {
         let mut state = lock(&self.0);
-        match state.names[0].is_preview() {
-            true => state.preloaded = Some(build),
-            false => state.names.push(build),
-        }
+        state.names.build = Some(build);
         match state.index {
             Index::FromFleet if state.fallback.bar().is_none() => state.lift(),
             Index::FromFleet => {}
@@ -137,7 +130,7 @@ impl Watch {
     /// Says that another build has been withdrawn, which the mirror's branch may still name.
     pub fn note_withdrawal(&self, build: &Name) {
         let state = lock(&self.0);
-        state.refusals.iter().for_each(|it| it.store(slice::from_ref(build), Refusal::Withdrawn));
+        state.refusals.iter().for_each(|it| it.store_withdrawal(build));
     }
 
     pub fn run(&self) -> Verdict {
@@ -164,10 +157,13 @@ impl State {
             false => self.fallback.hear(now(), event),
         }
         match (self.fallback.bar(), event) {
-            (Some(reason), _) if before != Some(reason) => {
-                let names = self.names_barred_by(reason);
-                self.refusals.iter().for_each(|it| it.store(&names, reason))
-            }
+            (
+                Some(Refusal::Overloaded),
+                Event::Refused { reason: Some(Refusal::Overloaded), .. },
+            ) if self.is_connected => self.store(Refusal::Overloaded),
+            // Anyone on the path can forge a probe's answer.
+            (Some(Refusal::Overloaded), _) => {}
+            (Some(reason), _) if before != Some(reason) => self.store(reason),
             (None, Event::Offered) if !is_foreign => self.lift(),
             (None, _) if before.is_some() => self.lift(),
             _ => {}
@@ -181,18 +177,16 @@ impl State {
             Event::Progress(_) => self.note_answer(false),
             _ => {}
         }
+        match event {
+            Event::Connected(_) => self.is_connected = true,
+            Event::Refused { .. } | Event::Waiting(_) => self.is_connected = false,
+            _ => {}
+        }
         self.steer();
     }
 
-    /// Two refusals of a preload also hold for the install that would follow it.
-    fn names_barred_by(&self, reason: Refusal) -> Vec<Name> {
-        let asked = Some(&self.names[0]).filter(|name| name.is_preview());
-        let installed = match (reason, &self.preloaded) {
-            (Refusal::Withdrawn, Some(build)) => Some(build.clone()),
-            (Refusal::NotEntitled, None) => asked.and_then(Name::owner),
-            _ => None,
-        };
-        self.names.iter().cloned().chain(installed).collect()
+    fn store(&self, reason: Refusal) {
+        self.refusals.iter().for_each(|it| it.store(&self.names, reason));
     }
 
     fn note_answer(&mut self, is_of_game: bool) {
@@ -202,7 +196,7 @@ impl State {
 
     fn steer(&mut self) -> Way {
         // Another run may have been refused at any time until now.
-        if self.fallback.is_waiting() {
+        if self.fallback.is_waiting() || self.origin != Origin::Fleet {
             self.recall();
         }
         let way = self.fallback.run(now());
@@ -213,7 +207,7 @@ impl State {
         };
         if origin != Origin::Fleet {
             self.is_back = false;
-            if self.names.len() == 1 && self.index == Index::FromFleet {
+            if self.names.build.is_none() && self.index == Index::FromFleet {
                 self.index = Index::Awaited;
             }
         }
@@ -232,28 +226,16 @@ impl State {
     }
 
     fn recall(&mut self) {
-        let (kin, is_preload) = (self.kin(), self.names[0].is_preview());
-        // A branch's next build may be preloaded while its present one is held or withdrawn.
-        let carries_over = |reason: &Refusal| !is_preload || *reason == Refusal::NotEntitled;
-        let standing =
-            |it: &Refusals| it.find(&self.names).or_else(|| it.of_each(&kin).find(carries_over));
+        let mirror = self.mirror.as_ref().filter(|_| self.index == Index::FromMirror);
+        let relatives = mirror.map(|it| it.relatives_of(&self.names.asked)).unwrap_or_default();
+        let related = self.names.related(relatives);
         let mut all = self.refusals.iter().chain(&self.others_refusals);
         if self.fallback.bar().is_none()
-            && let Some(reason) = all.find_map(standing)
+            && let Some(Standing { reason, age }) =
+                all.find_map(|it| it.find(&self.names, &related))
         {
-            self.fallback.recall(reason);
+            self.fallback.recall(now(), reason, age);
         }
-    }
-
-    /// Other names for what was asked for: a preload's owner, and a build's branches. An edge's offer outweighs them.
-    fn kin(&self) -> Vec<NameMark> {
-        let asked = &self.names[0];
-        let branches = match (self.index, &self.mirror) {
-            (Index::FromFleet, _) => return Vec::new(),
-            (Index::FromMirror, Some(mirror)) => mirror.branches_with(asked),
-            _ => Vec::new(),
-        };
-        asked.owner().iter().map(NameMark::of).chain(branches).collect()
     }
 }
 

@@ -2,6 +2,7 @@
 
 mod choice;
 mod locator;
+mod names;
 mod refusals;
 
 use std::net::IpAddr;
@@ -12,7 +13,8 @@ use std::time::Duration;
 pub use choice::{Choice, Provider, Tried};
 use locator::{Family, Locator};
 pub use locator::{InvalidUrl, Place};
-pub use refusals::Refusals;
+pub use names::Names;
+pub use refusals::{Refusals, Standing};
 use tidecast_console::{ConsoleProfile, Mirror};
 
 use crate::lock::lock;
@@ -88,7 +90,11 @@ impl Launcher {
     }
 
     pub(crate) fn refusals_of(&self, provider: &Provider) -> Refusals {
-        Refusals::new(self.state_folder.clone(), &provider.profile, &provider.token)
+        Refusals::new(
+            self.state_folder.clone(),
+            provider.profile.authority().public_key(),
+            &provider.token,
+        )
     }
 
     /// Where the player is. It may take a few seconds to find out.

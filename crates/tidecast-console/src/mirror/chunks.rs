@@ -196,7 +196,7 @@ impl Request {
         let counter = received.clone();
         let task = tokio::spawn(async move {
             if let Err(failure) = part.fetch(spans, &counter, &give).await {
-                let failure = part.files.unless_withdrawn(&part.owner, failure).await;
+                let failure = part.files.unless_outdated(&part.owner, failure).await;
                 let _is_being_aborted = give.send(Err(failure));
             }
         });

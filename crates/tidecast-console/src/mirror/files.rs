@@ -9,7 +9,7 @@ use tidecast_http::{self as http, Client, HeaderMap, Request, Response, StatusCo
 use tidecast_wire::mirror::{self, BranchFile, BranchFileError, HASHES, MARKER, MARKER_PATH};
 
 use super::flow::Flow;
-use super::{Access, Mirror, MirrorError};
+use super::{Access, Goal, Mirror, MirrorError, NamedBy, Relatives};
 use crate::{
     Error, HashList, Layout, MirrorFault, Name, ObjectId, Refusal, SinkError, index_mark, lock,
 };
@@ -23,6 +23,7 @@ const PIECE: usize = 16 << 10;
 #[derive(Clone)]
 pub(super) struct Files {
     pub mirror: Mirror,
+    pub goal: Option<Goal>,
     pub client: Arc<Client>,
     pub flow: Arc<Flow>,
     /// How long the mirror may send nothing.
@@ -40,8 +41,8 @@ pub(super) enum Failure {
 #[derive(Clone, Copy, Default, PartialEq)]
 pub(super) struct Setback {
     pub fault: Option<MirrorFault>,
-    /// What an edge would have answered, if the mirror works and lacks only this title.
-    pub refusal: Option<Refusal>,
+    /// Whether the mirror works, and only this title can't be had there.
+    pub lacks_title: bool,
     pub retry_after: Option<Duration>,
 }
 
@@ -49,18 +50,15 @@ impl Files {
     /// The index that a name stands for.
     pub async fn index(&self, name: &Name, is_pinned: bool) -> Result<Vec<u8>, Failure> {
         match self.branch_file(name, is_pinned).await {
-            Ok(BranchFile { name, index, branches, .. }) => {
-                lock(&self.mirror.shared).branches.insert(name, branches);
+            Ok(BranchFile { name, index, branches, peers, .. }) => {
+                let relatives = Relatives { branches, peers: peers.unwrap_or_default() };
+                lock(&self.mirror.shared).relatives.insert(name, relatives);
                 index.ok_or(Failure::Lasting(Error::Refused(Refusal::Withdrawn)))
             }
-            Err(failure) => Err(match self.refusal_in(&failure).await {
-                Ok(Some(Refusal::UnknownTitle)) => Failure::Passing(Setback {
-                    refusal: Some(Refusal::UnknownTitle),
-                    ..Setback::default()
-                }),
-                Ok(refusal) => failure.with(refusal),
-                Err(of_marker) => of_marker,
-            }),
+            Err(failure) if self.lacks_title(name, &failure).await? => {
+                Err(Failure::Passing(Setback { lacks_title: true, ..Setback::default() }))
+            }
+            Err(failure) => Err(failure),
         }
     }
 
@@ -77,17 +75,18 @@ impl Files {
         let (mut bytes, length) = (Vec::new(), 32 * HashList::len_of(layout) as u64);
         let take = |piece: &[u8]| bytes.extend_from_slice(piece);
         if let Err(failure) = self.read(&path, 0..length, length, take).await {
-            let failure = self.unless_withdrawn(owner, failure).await;
-            if let Some(full) = full.filter(|_| failure.as_refusal().is_some()) {
+            let failure = self.unless_outdated(owner, failure).await;
+            if !failure.may_be_absence() {
+                return Err(failure);
+            }
+            if let Some(full) = full {
                 self.get(&self.mirror.access(), &path_of(full), HeaderMap::new()).await?;
             }
-            if failure.as_refusal().is_some()
-                && self.check_marker(&mirror::build_marker_path(owner)).await.is_ok()
-            {
-                return Err(Failure::from(MirrorFault::Missing).with(Some(Refusal::UnknownTitle)));
-            }
-            let refusal = self.refusal_in(&failure).await?;
-            return Err(failure.with(refusal));
+            let is_lacking = self.check_marker(&mirror::build_marker_path(owner)).await.is_ok()
+                || self.lacks_title(owner, &failure).await?;
+            let missing =
+                Setback { fault: Some(MirrorFault::Missing), lacks_title: true, retry_after: None };
+            return Err(if is_lacking { Failure::Passing(missing) } else { failure });
         }
         let proven = HashList::prove(layout, bytes.as_chunks().0.into());
         proven.map_err(|_| MirrorFault::WrongBytes.into())
@@ -151,23 +150,36 @@ impl Files {
         }
     }
 
-    /// A part that has gone may have been withdrawn, which its build's branch file then says.
-    pub async fn unless_withdrawn(&self, owner: &Name, failure: Failure) -> Failure {
-        if failure.as_refusal().is_none() {
+    /// A part that has gone may have been withdrawn, or its branch may have moved on. Only a branch file can say so.
+    pub async fn unless_outdated(&self, owner: &Name, failure: Failure) -> Failure {
+        if !failure.may_be_absence() {
             return failure;
         }
+        if let Some(Goal { named_by: Some(NamedBy { branch, index }), .. }) = &self.goal
+            && let Ok(BranchFile { index: Some(now), .. }) = self.branch_file(branch, true).await
+            && *now != **index
+        {
+            return Error::Refused(Refusal::Replaced).into();
+        }
         match self.branch_file(owner, true).await {
-            Ok(BranchFile { index: None, .. }) => {
-                Failure::Lasting(Error::Refused(Refusal::Withdrawn))
-            }
+            Ok(BranchFile { index: None, .. }) => Error::Refused(Refusal::Withdrawn).into(),
             _ => failure,
         }
     }
 
-    /// What a failure says of one title. It says nothing if the mirror does not give its marker either.
-    async fn refusal_in(&self, failure: &Failure) -> Result<Option<Refusal>, Failure> {
-        let Some(refusal) = failure.as_refusal() else { return Ok(None) };
-        self.check_marker(MARKER_PATH).await.map(|()| Some(refusal))
+    /// Whether a failure concerns only the title `name`. It does not if the mirror withholds its marker too.
+    ///
+    /// A denial may only call for a new URL or header. So it counts only for another build than the wanted one, and
+    /// only while the wanted one's files still come.
+    async fn lacks_title(&self, name: &Name, failure: &Failure) -> Result<bool, Failure> {
+        let marker = match (failure.fault(), &self.goal) {
+            (Some(MirrorFault::Missing | MirrorFault::NotAMirror), _) => MARKER_PATH.into(),
+            (Some(MirrorFault::Denied), Some(Goal { build, .. })) if build != name => {
+                mirror::build_marker_path(build)
+            }
+            _ => return Ok(false),
+        };
+        self.check_marker(&marker).await.map(|()| true)
     }
 
     async fn check_marker(&self, path: &str) -> Result<(), Failure> {
@@ -252,26 +264,22 @@ impl Files {
         let seconds = response.headers().get(header::RETRY_AFTER);
         let retry_after =
             seconds.and_then(|it| it.to_str().ok()?.parse().ok()).map(Duration::from_secs);
-        Err(Failure::Passing(Setback { fault: Some(fault), refusal: None, retry_after }))
+        Err(Failure::Passing(Setback { fault: Some(fault), lacks_title: false, retry_after }))
     }
 }
 
 impl Failure {
-    /// What it would mean if the rest of the mirror worked. S3 denies a file that it lacks, and some sites send a page.
-    fn as_refusal(&self) -> Option<Refusal> {
-        let Self::Passing(Setback { fault: Some(fault), .. }) = self else { return None };
-        match fault {
-            MirrorFault::Missing | MirrorFault::NotAMirror => Some(Refusal::UnknownTitle),
-            MirrorFault::Denied => Some(Refusal::NotEntitled),
-            _ => None,
+    fn fault(&self) -> Option<MirrorFault> {
+        match self {
+            Self::Passing(setback) => setback.fault,
+            Self::Lasting(_) => None,
         }
     }
 
-    fn with(self, refusal: Option<Refusal>) -> Self {
-        match self {
-            Self::Passing(setback) => Self::Passing(Setback { refusal, ..setback }),
-            lasting => lasting,
-        }
+    /// Whether a server might answer so for a file that it lacks. S3 denies one, and some sites send a page.
+    fn may_be_absence(&self) -> bool {
+        use MirrorFault::{Denied, Missing, NotAMirror};
+        matches!(self.fault(), Some(Missing | NotAMirror | Denied))
     }
 }
 

@@ -42,7 +42,7 @@ struct Shared {
     /// When the newest branch file of each name that a key has vouched for was signed.
     newest: HashMap<Name, u64>,
     /// What the last branch file of each name said of them.
-    branches: HashMap<Name, Vec<NameMark>>,
+    relatives: HashMap<Name, Relatives>,
 }
 
 struct Access {
@@ -59,6 +59,34 @@ pub struct KnownPart {
     pub length: u64,
     /// If it is a patch to the wanted build, the full title that would be taken in its place.
     pub full: Option<ObjectId>,
+}
+
+/// What an install is after. A download of any one title needs that to make sense of a file that is denied.
+#[doc(hidden)]
+#[derive(Clone)]
+pub struct Goal {
+    /// The wanted build.
+    pub build: Name,
+    /// The branch by which the mirror named that build, if it did.
+    pub named_by: Option<NamedBy>,
+}
+
+/// The branches that a [branch file](tidecast_wire::mirror::BranchFile) lists.
+#[doc(hidden)]
+#[derive(Clone, Default)]
+pub struct Relatives {
+    pub branches: Vec<NameMark>,
+    pub peers: Vec<NameMark>,
+}
+
+/// What a mirror has said of a branch.
+#[doc(hidden)]
+#[derive(Clone)]
+pub struct NamedBy {
+    /// The branch, or its preview.
+    pub branch: Name,
+    /// The index that it stood for.
+    pub index: Arc<[u8]>,
 }
 
 /// Why a mirror can't be used as it was given.
@@ -85,8 +113,8 @@ impl Mirror {
     /// It can name a build only if that is pinned, or with [`Self::trusting_key`] or [`Self::trusted`].
     pub fn new(url: &str) -> Result<Self, MirrorError> {
         let access = Access::new(url, &[])?.into();
-        let (authorities, client, hashes, newest, branches) = Default::default();
-        let shared = Shared { access, authorities, client, hashes, newest, branches };
+        let (authorities, client, hashes, newest, relatives) = Default::default();
+        let shared = Shared { access, authorities, client, hashes, newest, relatives };
         Ok(Self { shared: Arc::new(shared.into()), keys: Vec::new(), is_trusted: false })
     }
 
@@ -126,16 +154,22 @@ impl Mirror {
         Ok(shared.client.insert(client).clone())
     }
 
-    /// The branches that have a build, if that has been asked for here by its own name.
+    /// It has none unless that name has been asked for here.
     #[doc(hidden)]
-    pub fn branches_with(&self, build: &Name) -> Vec<NameMark> {
-        lock(&self.shared).branches.get(build).cloned().unwrap_or_default()
+    pub fn relatives_of(&self, name: &Name) -> Relatives {
+        lock(&self.shared).relatives.get(name).cloned().unwrap_or_default()
     }
 
     /// For a launcher's other requests to its platform.
     #[doc(hidden)]
     pub fn authorities(&self) -> Authorities {
         lock(&self.shared).authorities.clone()
+    }
+
+    /// Whether all that its indexes state can be believed. A pin covers only a build's files.
+    #[doc(hidden)]
+    pub fn vouches_for_indexes(&self) -> bool {
+        !self.keys.is_empty() || self.check_may_name(false).is_ok()
     }
 
     /// Fails unless the mirror may be asked what a name stands for.

@@ -11,14 +11,14 @@ use tidecast_receiver::{LineUse, Turn};
 use tidecast_wire::message::LEAST_ALLOWED_BPS;
 use tidecast_wire::time::Time;
 
-use super::Mirror;
 use super::files::{Failure, Files, Setback};
 use super::flow::Flow;
+use super::{Goal, Mirror, Wanted};
 use crate::control::Origin;
 use crate::line::{Claim, Place, TINY_BYTES};
 use crate::long_call::Busy;
 use crate::progress_throttle::ProgressThrottle;
-use crate::{Control, Error, Event, Line, MirrorFault, Progress, Wait, lock};
+use crate::{Control, Error, Event, MirrorFault, Progress, Refusal, Wait, lock};
 
 /// How often the application's wishes are looked at.
 pub(super) const TICK: Duration = Duration::from_millis(20);
@@ -36,6 +36,7 @@ const TINY_BPS: u64 = 10_000_000;
 
 pub(super) struct Session<'a> {
     mirror: &'a Mirror,
+    goal: Option<&'a Goal>,
     client: Arc<Client>,
     control: &'a Control,
     pub events: &'a mut dyn FnMut(Event),
@@ -57,13 +58,13 @@ pub(super) struct Session<'a> {
 
 impl<'a> Session<'a> {
     pub fn new(
-        mirror: &'a Mirror,
-        (control, line): (&'a Control, &Line),
+        &Wanted { mirror, goal, control, line, .. }: &Wanted<'a>,
         events: &'a mut dyn FnMut(Event),
         busy: &'a Busy,
     ) -> Result<Self, Error> {
         Ok(Self {
             mirror,
+            goal,
             client: mirror.client()?,
             control,
             events,
@@ -87,6 +88,7 @@ impl<'a> Session<'a> {
         let doubling = if fault == Some(MirrorFault::Silent) { self.setbacks_in_a_row } else { 0 };
         Files {
             mirror: self.mirror.clone(),
+            goal: self.goal.cloned(),
             client: self.client.clone(),
             flow: self.flow.clone(),
             patience: doubled(PATIENCE, doubling),
@@ -248,10 +250,10 @@ impl<'a> Session<'a> {
             return (self.events)(Event::Waiting(own));
         }
         let silent = Setback { fault: Some(MirrorFault::Silent), ..Setback::default() };
-        let Setback { fault, refusal, retry_after } = self.setback.unwrap_or(silent);
-        if refusal.is_some() {
+        let Setback { fault, lacks_title, retry_after } = self.setback.unwrap_or(silent);
+        if lacks_title {
             let retry_after = retry_after.filter(|time| !time.is_zero());
-            (self.events)(Event::Refused { reason: refusal, retry_after });
+            (self.events)(Event::Refused { reason: Some(Refusal::UnknownTitle), retry_after });
         }
         fault.into_iter().for_each(|it| (self.events)(Event::Waiting(Wait::Mirror(it))));
     }

@@ -14,7 +14,7 @@ use super::files::{Failure, Files};
 use super::plan::Plan;
 use super::session::Session;
 use super::writers::{Writers, Written};
-use super::{KnownPart, Mirror};
+use super::{Goal, KnownPart, Mirror};
 use crate::long_call::{Busy, telling};
 use crate::storage::{Finding, KeptRows, Settings, Storage};
 use crate::{
@@ -28,6 +28,7 @@ pub(crate) struct Wanted<'a> {
     pub name: &'a Name,
     /// Without this, the name stands for an index.
     pub part: Option<KnownPart>,
+    pub goal: Option<&'a Goal>,
     /// Whether the application will check an index against the build's hash.
     pub is_pinned: bool,
     pub only_looks: bool,
@@ -43,7 +44,7 @@ pub(crate) fn fetch(
     events: &mut dyn FnMut(Event),
     busy: &Busy,
 ) -> Result<(Summary, KeptRows), Error> {
-    let mut session = Session::new(wanted.mirror, (wanted.control, wanted.line), events, busy)?;
+    let mut session = Session::new(wanted, events, busy)?;
     let outcome = find(wanted, &mut session).and_then(|(hashes, index)| {
         let mut transfer = Transfer::open(wanted, &mut session, sink, hashes)?;
         let outcome = match index {

@@ -79,9 +79,9 @@ fn no_other_refusal_leads_there_however_long_it_lasts() {
 }
 
 #[test]
-fn a_final_refusal_or_a_full_fleet_stands_through_an_outage_until_an_edge_serves() {
+fn a_final_refusal_stands_through_an_outage_until_an_edge_serves() {
     use Refusal::*;
-    let barring = [Revoked, Withdrawn, NotReleased, UnknownTitle, NotEntitled, Overloaded];
+    let barring = [Revoked, Withdrawn, NotReleased, UnknownTitle, NotEntitled];
     for event in barring.map(refusal) {
         // The last bytes may be counted after the refusal that ended them.
         let late = Event::Progress(Progress::default());
@@ -89,11 +89,23 @@ fn a_final_refusal_or_a_full_fleet_stands_through_an_outage_until_an_edge_serves
         assert_eq!(console.hears(&[SILENCE, refusal(NoQuorum)], 600), None);
 
         let mut restarted = Console::new(1);
-        restarted.fallback.recall(console.fallback.bar().unwrap());
+        restarted.fallback.recall(restarted.now, console.fallback.bar().unwrap(), Duration::MAX);
         assert_eq!(restarted.rate_in_outage(), None);
         restarted.fallback.hear(restarted.now, &Event::Offered);
         assert_eq!(restarted.rate_in_outage(), Some(NEWCOMER.rate_bps));
     }
+}
+
+#[test]
+fn a_full_fleet_bars_the_mirror_for_a_minute_and_shortens_no_other_bar() {
+    let [full, ban] = [Refusal::Overloaded, Refusal::Revoked].map(refusal);
+    let mut console = Console::after(&[allowance(7), full]);
+    assert_eq!(console.hears(&[SILENCE], 600), Some((60, Way::Outage { rate_bps: 7 })));
+
+    let mut restarted = Console::after(&[allowance(7)]);
+    restarted.fallback.recall(restarted.now, Refusal::Overloaded, Duration::from_secs(20));
+    assert_eq!(restarted.hears(&[SILENCE], 600).unwrap().0, 40);
+    assert_eq!(Console::after(&[ban, refusal(Refusal::Overloaded)]).rate_in_outage(), None);
 }
 
 #[test]

@@ -302,3 +302,19 @@ fn a_bucket_serves_an_export_and_a_patch_that_it_lacks_is_done_without() {
         }
     });
 }
+
+#[test]
+fn a_denied_part_is_reported_and_only_a_new_index_moves_its_branch() {
+    with_nginx(|work| {
+        [1, 2].into_iter().for_each(|version| _ = export(work, version, ""));
+        work.run("branch set --export x live game-1");
+        work.tool("cp", &["-r", "x/public", "copy"]);
+        fs::remove_dir_all(work.path("copy/titles/game-1")).unwrap();
+        let (_, running, next_fault) = watch(work, install_from(&mirror(work, "bucket"), "live"));
+        assert_eq!([next_fault(), next_fault()], [MirrorFault::Denied; 2]);
+        work.run("branch set --export x live game-2");
+        fs::rename(work.path("x/public/names/live"), work.path("copy/names/live")).unwrap();
+        running.join().unwrap().unwrap();
+        assert_installed(work, 2);
+    });
+}

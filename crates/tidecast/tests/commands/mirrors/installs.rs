@@ -173,3 +173,18 @@ fn two_installs_take_turns_under_their_lines_cap() {
         assert_holds(work, "big");
     });
 }
+
+#[test]
+fn a_pinned_install_takes_no_product_that_nobody_has_vouched_for() {
+    with_nginx(|work| {
+        let pin = export(work, 1, "--product hawk")["build"].as_str().unwrap().to_owned();
+        work.run(&format!("get game-1 -o game --mirror http://127.0.0.1 --expect-hash {pin}"));
+        // The mirror may have lied, so the real game of that product must not take the folder.
+        export(work, 2, "--product hawk --no-patches");
+        work.refuse(&get(work, "game-2", ""), "--replace");
+        assert_installed(work, 1);
+        work.run(&get(work, "game-1", ""));
+        work.run(&get(work, "game-2", ""));
+        assert_installed(work, 2);
+    });
+}
