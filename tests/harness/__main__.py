@@ -6,10 +6,10 @@ import sys
 import traceback
 from pathlib import Path
 
-from harness import Verdict, give_up, sh
+from harness import SetUpFailed, Verdict, give_up, sh
 
 # A crash or a failure of `unshare` can't be taken for either.
-FINE, BUG = 10, 11
+FINE, BUG, GAVE_UP = 10, 11, 12
 
 
 def core_ticks():
@@ -49,7 +49,7 @@ except Verdict as verdict:
     status, words = (BUG, f"BUG: {seen}") if is_bug else (FINE, f"OK: {seen}")
 except BaseException as error:
     traceback.print_exc()
-    status, words = 2, f"The set-up failed: {error!r}"
+    status, words = GAVE_UP if isinstance(error, SetUpFailed) else 2, f"The set-up failed: {error!r}"
 if logs := os.environ.get("KEEP_LOGS"):
     sh(f"mkdir -p {logs} && cp *.log {logs}", check=False)
 idle, whole = (now - then for now, then in zip(core_ticks(), before))

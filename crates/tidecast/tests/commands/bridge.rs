@@ -1,7 +1,6 @@
 //! Network namespaces around snooping bridges that have no link out.
 
 use std::cell::RefCell;
-use std::fs::File;
 
 use rustix::process::setpriority_process;
 use serde_json::Value;
@@ -29,33 +28,9 @@ pub struct Bridge {
     prefix: &'static str,
 }
 
-/// Waits until no test of the other kind runs, and keeps those out until the file is closed.
-/// The locks are on files, since each test may be a process of its own.
-fn take_turn(own: &str, other: &str) -> File {
-    let open =
-        |name| File::create(format!("{}/bridge-{name}", env!("CARGO_TARGET_TMPDIR"))).unwrap();
-    let (gate, turn) = (open("gate"), open(own));
-    gate.lock().unwrap();
-    open(other).lock().unwrap();
-    turn.lock_shared().unwrap();
-    turn
-}
-
 impl Bridge {
     /// Runs `test` on a thread in the bridge's namespace, from which the operator reaches every host.
     pub fn run(network: &'static str, prefix: &'static str, test: fn(&Self)) {
-        let _turn = take_turn("together", "apart");
-        Self::run_now(network, prefix, test);
-    }
-
-    /// The same, while no test of [`Self::run`] competes at its priority. It is for the few whose
-    /// bytes depend on how promptly each host and line runs.
-    pub fn run_apart(network: &'static str, prefix: &'static str, test: fn(&Self)) {
-        let _turn = take_turn("apart", "together");
-        Self::run_now(network, prefix, test);
-    }
-
-    fn run_now(network: &'static str, prefix: &'static str, test: fn(&Self)) {
         in_private_network(|| {
             // Without the right to this, a busy machine can fail the test but can't pass it.
             setpriority_process(None, NICENESS).ok();

@@ -25,14 +25,14 @@ const TCP_OVERHEAD: f64 = 1514.0 / 1448.0;
 
 #[test]
 fn shaped_lines_with_slow_leaves_are_served_by_multicast() {
-    Bridge::run_apart("192.0.2.", "/24", |bridge| {
+    Bridge::run("192.0.2.", "/24", |bridge| {
         release(bridge, Trouble::None).assert_within(0.05, 1.25)
     });
 }
 
 #[test]
 fn a_tcp_download_keeps_its_share_of_the_line() {
-    Bridge::run_apart("192.0.2.", "/24", |bridge| {
+    Bridge::run("192.0.2.", "/24", |bridge| {
         let Outcome { unicast, homes } = release(bridge, Trouble::Rivals);
         assert!(unicast < 0.1, "{unicast} of the bytes went by unicast");
         let mut shares = Vec::from_iter(homes.iter().map(|home| home.rival));
@@ -43,9 +43,7 @@ fn a_tcp_download_keeps_its_share_of_the_line() {
 
 #[test]
 fn lines_that_slow_and_recover_stay_on_multicast() {
-    Bridge::run_apart("192.0.2.", "/24", |bridge| {
-        release(bridge, Trouble::Dip).assert_within(0.01, 1.3)
-    });
+    Bridge::run("192.0.2.", "/24", |bridge| release(bridge, Trouble::Dip).assert_within(0.01, 1.3));
 }
 
 #[derive(Clone, Copy, PartialEq)]

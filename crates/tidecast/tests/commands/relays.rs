@@ -62,7 +62,7 @@ fn a_home_without_multicast_goes_on_at_another_relay_and_last_at_its_edge() {
 
 #[test]
 fn a_relay_serves_as_it_fills_and_takes_each_block_once() {
-    Bridge::run_apart("192.0.2.", "/24", |bridge| {
+    Bridge::run("192.0.2.", "/24", |bridge| {
         let ((work, _edge), size) = (start_fleet(bridge, "1GB"), 2 * OBJECT);
         let hash = work.publish("patch", size as usize);
         let _relay = bridge.on_new_host(RELAYS[0], || start_relay(&work, RELAYS[0]));
