@@ -352,6 +352,10 @@ impl Channel {
         (0..self.layers.len() as LayerIndex).filter(is_on).fold(LayerSet::NONE, LayerSet::with)
     }
 
+    pub fn has_left_since(&self, time: Time) -> bool {
+        self.layers().any(|(_, layer)| layer.left > Some(time))
+    }
+
     /// How many of its layers have brought something since they were joined.
     pub fn delivering(&self) -> usize {
         self.joined().filter(|layer| layer.heard.is_some()).count()

@@ -16,8 +16,8 @@ use crate::tuning::*;
 /// How the route in use is doing.
 pub(crate) struct Reception {
     pub now: Time,
-    /// When the last of `bits` came, by a clock that stands still while the sender says that it
-    /// paused. Time after that may be a pause that has yet to be told, or the console's own.
+    /// When the last of `bits` came, by a clock that stands still while the sender
+    /// pauses. Time after that may be a pause that has yet to end, or the console's own.
     pub clock: Time,
     pub target: Target,
     /// For how long a packet has been overdue.
@@ -35,8 +35,8 @@ pub(crate) struct Reception {
     /// The rate of the layers that have begun to come, and the queue that they meet.
     pub flowing_bps: f64,
     pub queue: Duration,
-    /// Whether it waits for a slow gateway to bring layers that it has joined.
-    pub is_joining: bool,
+    /// Whether it waits for a slow gateway to bring the layers that it holds, and no others.
+    pub awaits_gateway: bool,
     /// Whether many packets come twice.
     pub is_doubled: bool,
     /// The bits that have come by such a route, and those that are still needed.

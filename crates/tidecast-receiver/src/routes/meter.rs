@@ -64,7 +64,7 @@ impl Meter {
         let Reception { clock, bits, .. } = *reception;
         self.met_queue = (reception.queue > QUEUE).then_some(clock).or(self.met_queue);
         // The wait for a join is no shortfall of the route's.
-        if reception.is_joining {
+        if reception.awaits_gateway {
             (self.glance, self.last_turn, self.short_turns) = (None, None, None);
         }
         if bits == *self.bits_before.get_or_insert(bits) {

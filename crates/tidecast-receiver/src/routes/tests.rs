@@ -111,7 +111,7 @@ impl Home {
             is_steady: false,
             capacity_bps: self.capacity_bps,
             measured_bps: 0.0,
-            is_joining: false,
+            awaits_gateway: false,
             is_doubled: false,
             flowing_bps: self.flowing_bps,
             queue: self.queue,

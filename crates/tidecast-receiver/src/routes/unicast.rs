@@ -36,8 +36,6 @@ const FIRST_STEP_BPS: f64 = 3.2e6;
 const TRIAL: Duration = Duration::from_millis(1000);
 /// With more than this to come, 500 MB, a first verdict is checked however fast unicast is.
 const UNCONFIRMED_BITS: f64 = 4e9;
-/// A verdict that may be the sender's fault is checked after this long.
-const SECOND_LOOK: Duration = Duration::from_millis(1500);
 /// Layers get their first new trial after this long, and each next after four times as long, up to the second.
 const RETRIAL: (Duration, Duration) = (Duration::from_secs(5), Duration::from_secs(600));
 
@@ -64,7 +62,7 @@ impl Routes {
     /// Keeps the best that layers have lately brought by any route.
     pub(super) fn note_best(&mut self, reception: &Reception) {
         let now = reception.now;
-        if reception.is_joining {
+        if reception.awaits_gateway {
             return self.put_off_unicast(now);
         }
         let Some(bps) = self.meter.glance_bps.filter(|_| self.takes_layers()) else { return };
@@ -124,8 +122,6 @@ impl Routes {
             return None;
         }
         let wait = (RETRIAL.0 * (1 << (2 * self.current.defeats.min(8)))).min(RETRIAL.1);
-        let is_doubted = self.current.defeats == 0 && self.may_have_been_sender(reception);
-        let wait = if is_doubted { SECOND_LOOK } else { wait };
         self.current.next_trial = now + wait.mul_f64(self.rng.random_range(1.0..2.0));
         (self.current.gave_bps, self.current.defeats) = (Some(best_bps), self.current.defeats + 1);
         // An access point's queue keeps what it could not send, and takes that much longer over it.
@@ -225,14 +221,8 @@ impl Routes {
         let cost = (STEADY_SPAN + SLOW_LEAVE / 2).as_secs_f64();
         let is_unconfirmed =
             self.others.iter().any(|it| it.route == Route::Native && it.defeats < 2);
-        is_unconfirmed
-            && (reception.needed_bits > UNCONFIRMED_BITS || self.may_have_been_sender(reception))
+        is_unconfirmed && reception.needed_bits > UNCONFIRMED_BITS
             || 2.0 * TRIAL_SHARE * reception.needed_bits > cost * (unicast_bps - self.best.0)
-    }
-
-    /// Whether layers brought so little that a sender which was slow to start could explain it.
-    fn may_have_been_sender(&self, reception: &Reception) -> bool {
-        self.best.0 < reception.lines_bps.0 / 3.0
     }
 
     pub(super) fn is_retrial(&self) -> bool {

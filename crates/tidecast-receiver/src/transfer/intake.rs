@@ -30,7 +30,9 @@ impl Transfer {
             channel.hear(at, packet, &mut listener)
         })??;
         *if is_copy { &mut self.account.copies } else { &mut self.account.channel_packets } += 1;
-        self.pauses.note_packet(at);
+        let joined_bps = || self.membership.granted().map_or(0.0, Channel::joined_bps);
+        let packets_a_second = || joined_bps() / self.layout.packet_bits() as f64;
+        self.pauses.note_packet(at, self.monitor.last_queue, packets_a_second);
         Some(())
     }
 

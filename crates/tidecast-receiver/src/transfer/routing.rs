@@ -119,6 +119,12 @@ impl Transfer {
         let link_loss = self.links.part.loss;
         let is_starved = link_loss < HEAVY_LOSS && self.routes.is_starved(self.lines.0, link_loss);
         let may_be_link = self.links.is_full() && !is_starved;
+        let awaits_joins =
+            (channel.delivering() == 0 || self.rate.is_rising()) && !self.gateway.lag().is_zero();
+        // When a pause ends, the layers that it left meanwhile come again too, unseen, and crowd out the rest.
+        let lingering = now - self.gateway.leave_delay();
+        let awaits_leaves =
+            self.pauses.has_long_one_since(lingering) && channel.has_left_since(lingering);
         Some(Reception {
             now,
             clock: self.route_clock(now),
@@ -132,9 +138,7 @@ impl Transfer {
             capacity_bps: self.rate.capacity_bps(),
             flowing_bps: channel.flowing_bps(),
             is_doubled,
-            is_joining: takes_layers
-                && (channel.delivering() == 0 || self.rate.is_rising())
-                && !self.gateway.lag().is_zero(),
+            awaits_gateway: takes_layers && (awaits_joins || awaits_leaves),
             queue: self
                 .queue()
                 .max(Duration::from_secs_f64(self.monitor.last_queue.clamp(0.0, 60.0))),

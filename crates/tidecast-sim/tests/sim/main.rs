@@ -9,6 +9,7 @@ mod failover;
 mod hard_lines;
 mod key_passes;
 mod known_homes;
+mod late_senders;
 mod later_seeds;
 mod ledger;
 mod line_start;

@@ -209,6 +209,7 @@ impl RateController {
     }
 
     /// Whether it means to hold its layers for long.
+    #[cfg(feature = "summaries")]
     pub fn is_at_rest(&self) -> bool {
         self.state.is_at_rest()
     }

@@ -23,6 +23,7 @@ pub(super) enum State {
 
 impl State {
     /// Whether it means to hold its layers for long, with the line not over full.
+    #[cfg(feature = "summaries")]
     pub fn is_at_rest(&self) -> bool {
         matches!(self, Self::Steady | Self::Ride | Self::Share(_))
     }
