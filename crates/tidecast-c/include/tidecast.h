@@ -373,7 +373,8 @@ typedef struct tidecast_storage {
     // Passed to each callback.
     void *context;
     // Called once the title is known. `held` has a zero byte for each block. To resume, set those of
-    // the blocks that you hold of a title with this very hash. The library takes them on trust.
+    // the blocks that you hold of a title with this hash and this `block_length`, which differs between
+    // providers. With a `read`, the library first proves them, and `write` gets those that are wrong.
     int (*open)(void *context, const struct tidecast_title *title, uint8_t *held);
     // Takes one whole, proven block. Each block that is not held comes once, in any order.
     int (*write)(void *context, uint64_t offset, const uint8_t *bytes, size_t length);
@@ -793,7 +794,8 @@ tidecast_status tidecast_receiver_add_edge(struct tidecast_receiver *receiver,
                                            uint64_t now,
                                            const struct tidecast_address *edge);
 
-// Says, after `OPEN`, that you hold a block of a title with this very hash. It is taken on trust.
+// Says, after `OPEN`, that you hold a block of a title with this hash and this `block_length`, which
+// differs between providers. It is taken on trust.
 tidecast_status tidecast_receiver_hold_block(struct tidecast_receiver *receiver, uint32_t block);
 
 // Passes in, after `OPEN`, a row that an earlier receiver had you keep. One that is damaged or of

@@ -23,7 +23,8 @@ pub trait Sink {
         let _ = coding;
     }
 
-    /// Called once the object is known. Returns the blocks that need not be fetched.
+    /// Called once the object is known. Returns the blocks that need not be fetched. Their length may
+    /// differ from that in an earlier download of the same object.
     ///
     /// Reserve the object's room here, at the first write, or as blocks come. If the first write finds the
     /// disk full because coded rows have taken the room, they are dropped and it is tried again.

@@ -83,8 +83,12 @@ impl Budget {
         }
         let mut in_gaps = 0;
         if room.can_punch {
-            let applied = gains[1..].iter_mut().zip(batches.iter().flat_map(|it| &it.needs.places));
-            applied.for_each(|(gain, frame)| *gain += frame.end - frame.start);
+            let mut gains = gains[1..].iter_mut();
+            for batch in batches {
+                let is_shared = batch.title.is_shared(&mut site.disk)?;
+                let applied = batch.needs.places.iter().zip(&mut gains).filter(|_| !is_shared);
+                applied.for_each(|(frame, gain)| *gain += frame.end - frame.start);
+            }
         } else {
             // The gaps between staged pieces take room too.
             for file in survey.wrong(target) {

@@ -21,7 +21,7 @@ const OWNER_MAY_DO_ALL: u16 = 0o700;
 /// An empty file has this name for a moment in each folder that gains an entry.
 const TRIAL: &str = ".tidecast-trial";
 
-/// Afterwards every name that the target needs is free, and the journal is binding. If it fails, all is
+/// Afterwards every name that the target needs is free, and the journal is binding. If it fails before that, all is
 /// as it was. [`Error::Changed`] means that the survey no longer holds.
 pub fn clear(
     site: &mut Site,
@@ -51,14 +51,16 @@ pub fn clear(
         confirm(site, &departures)?;
         cleared.notes.replaced.extend(departures.iter().filter_map(Departure::replaced));
         site.disk.change(UNCONFIRMED, Change::Remove)?;
-        cleared.write(&mut site.disk)
+        cleared.draft(&mut site.disk)
     })();
     if let Err(error) = outcome {
         undo(site, journal)?;
         departures.iter().try_for_each(|departure| departure.undo_preparing(&mut site.disk))?;
         return Err(error);
     }
+    // Nothing may be undone from here on, since a binding journal has the next run delete the work folder's files.
     *journal = cleared;
+    Journal::install_draft(&mut site.disk)?;
     for departure in departures {
         departure.replaced().into_iter().for_each(|file| site.source.tell(file));
         // The survey has counted on the file that left this place first.

@@ -131,6 +131,11 @@ impl Journal {
 
     /// Makes every change so far durable, and then replaces the journal at once.
     pub fn write(&self, disk: &mut dyn Disk) -> Result<()> {
+        self.draft(disk).and_then(|()| Self::install_draft(disk))
+    }
+
+    /// If it fails, the journal before it still stands.
+    pub fn draft(&self, disk: &mut dyn Disk) -> Result<()> {
         let builds = [&self.base].into_iter().chain(&self.abandoned);
         let builds = Vec::from_iter(builds.map(|build| ByteVec::from(pack(build))));
         let extra = minicbor::to_vec((&self.notes, builds)).expect("a vector takes anything");
@@ -142,7 +147,11 @@ impl Journal {
             DRAFT,
             Change::Write(0, &Record::encode(&self.target, (&patches, None), &extra)),
         )?;
-        disk.sync()?;
+        disk.sync()
+    }
+
+    /// If it fails, the next run may find either journal.
+    pub fn install_draft(disk: &mut dyn Disk) -> Result<()> {
         disk.change(DRAFT, Change::Replace(JOURNAL))?;
         disk.sync()
     }

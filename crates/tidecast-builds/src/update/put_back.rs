@@ -54,7 +54,7 @@ pub fn put_back_on(disk: &mut dyn Disk, pieces: &str, onto: Onto) -> Result<Stri
         return Err(refusal(pieces, &format!("{path:?} {why}")));
     } else if let Some(user) = disk.user_of(&[&path]) {
         return Err(Error::InUse { path, program: user.program });
-    } else if stat_file(disk, &path)? != found {
+    } else if stat_file(disk, &path)?.map(|it| it.stamp) != found.map(|it| it.stamp) {
         return Err(Error::Changed(path));
     }
     write(disk, &mut kept, found, is_exact).map(|()| path)

@@ -10,7 +10,7 @@ use super::site::Site;
 use super::source::{Labour, Stage, fetch_one};
 use super::work::Work;
 use crate::compression::compress;
-use crate::disk::{Change, Disk, remove_all};
+use crate::disk::{Change, Disk, Stat, remove_all};
 use crate::error::Result;
 use crate::index::Part;
 use crate::manifest::Manifest;
@@ -118,12 +118,19 @@ impl Title {
         Ok(self.part.open(at.start, bytes))
     }
 
+    /// Whether its download has another name, as in a linked copy of the folder. Its room then does not come back.
+    pub fn is_shared(&self, disk: &mut dyn Disk) -> Result<bool> {
+        let found = disk.stat(&self.work.download(&self.part))?;
+        Ok(matches!(found, Some(Stat::File(file)) if file.is_shared))
+    }
+
     /// Gives back the room of frames that have been applied.
     pub fn discard(&self, disk: &mut dyn Disk, frames: &[Range<u64>]) -> Result<()> {
         let (single, downloaded): (Vec<_>, Vec<_>) =
             frames.iter().partition(|frame| self.single.contains(&frame.start));
         single.iter().try_for_each(|it| disk.change(&self.work.frame(it.start), Change::Remove))?;
-        downloaded.last().filter(|_| self.empty_frame.is_none()).map_or(Ok(()), |last| {
+        let may_punch = self.empty_frame.is_none() && !self.is_shared(disk)?;
+        downloaded.last().filter(|_| may_punch).map_or(Ok(()), |last| {
             disk.change(
                 &self.work.download(&self.part),
                 Change::Punch(self.part.frames_at..last.end),

@@ -181,6 +181,10 @@ impl Work {
     }
 
     fn write_mark(&self, disk: &mut dyn Disk, kind: &str, index: &Index) -> Result<()> {
+        // To write over a mark would first read its sector, which may be bad.
+        if self.read_mark(disk, kind).is_none() {
+            remove_all(disk, &join(&self.0, kind))?;
+        }
         let mark = minicbor::to_vec((index.serial, &index.full.owner));
         disk.change(&join(&self.0, kind), Change::Write(0, &mark.expect("a vector takes anything")))
     }

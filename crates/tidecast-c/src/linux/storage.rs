@@ -25,7 +25,8 @@ pub struct Storage {
     /// Passed to each callback.
     pub context: *mut c_void,
     /// Called once the title is known. `held` has a zero byte for each block. To resume, set those of
-    /// the blocks that you hold of a title with this very hash. The library takes them on trust.
+    /// the blocks that you hold of a title with this hash and this `block_length`, which differs between
+    /// providers. With a `read`, the library first proves them, and `write` gets those that are wrong.
     pub open: Option<
         unsafe extern "C-unwind" fn(
             context: *mut c_void,
@@ -75,6 +76,29 @@ pub(crate) struct OwnStorage {
     scratch_path: Option<PathBuf>,
     scratch: Option<Arc<ScratchFile>>,
     object: Option<ObjectId>,
+    /// What it said that it held from an earlier download, if that can be proved.
+    claimed: Option<Arc<Claimed>>,
+}
+
+/// The list may be of another provider's blocks, so these are searched as an old version is.
+struct Claimed {
+    blocks: BlockSet,
+    block_length: u64,
+    reader: Reader,
+}
+
+impl BlockReader for Claimed {
+    fn read_block(&self, offset: u64, bytes: &mut [u8]) -> bool {
+        self.blocks.contains((offset / self.block_length) as u32)
+            && self.reader.read_block(offset, bytes)
+    }
+}
+
+impl Claimed {
+    fn has(&self, offset: u64, bytes: &[u8]) -> bool {
+        let mut stored = vec![0; bytes.len()];
+        self.read_block(offset, &mut stored) && stored == bytes
+    }
 }
 
 struct Reader(unsafe extern "C-unwind" fn(*mut c_void, u64, *mut u8, usize) -> c_int, *mut c_void);
@@ -99,7 +123,11 @@ impl OwnStorage {
         let scratch_path = unsafe { optional_path(calls.scratch_path) };
         // The application may change its directory before the title is offered.
         let scratch_path = scratch_path.map(std::path::absolute).transpose().map_err(failure)?;
-        Ok(Self { calls, scratch_path, scratch: None, object: None })
+        Ok(Self { calls, scratch_path, scratch: None, object: None, claimed: None })
+    }
+
+    fn reader(&self) -> Option<Reader> {
+        Some(Reader(self.calls.read?, self.calls.context))
     }
 }
 
@@ -113,12 +141,23 @@ impl Sink for OwnStorage {
         for block in (0..layout.blocks()).filter(|block| held[*block as usize] != 0) {
             blocks.insert(block);
         }
-        self.object = Some(layout.object());
+        let is_resumed = self.object.replace(layout.object()).is_none() && !blocks.is_empty();
+        self.claimed = self.reader().filter(|_| is_resumed).map(|reader| {
+            let blocks = std::mem::replace(&mut blocks, BlockSet::empty(layout.blocks()));
+            Arc::new(Claimed { blocks, block_length: title.block_length.into(), reader })
+        });
         Ok(blocks)
+    }
+
+    fn old_versions(&mut self) -> Vec<Arc<dyn BlockReader>> {
+        self.claimed.iter().map(|claimed| claimed.clone() as _).collect()
     }
 
     fn write(&mut self, offset: u64, block: &ProvenBlock) -> Result<(), SinkError> {
         let (write, bytes) = (self.calls.write.expect("it was checked"), block.data());
+        if self.claimed.as_ref().is_some_and(|claimed| claimed.has(offset, bytes)) {
+            return Ok(());
+        }
         outcome("write", unsafe { write(self.calls.context, offset, bytes.as_ptr(), bytes.len()) })
     }
 
@@ -154,7 +193,7 @@ impl Sink for OwnStorage {
     }
 
     fn block_reader(&self) -> Option<Arc<dyn BlockReader>> {
-        Some(Arc::new(Reader(self.calls.read?, self.calls.context)))
+        Some(Arc::new(self.reader()?))
     }
 }
 
@@ -214,8 +253,13 @@ mod tests {
         ScratchFile::open(&path, &layout).unwrap().keep(&row).unwrap();
         // SAFETY: a size and nullable pointers.
         let calls = Storage { open: Some(hold_all), ..unsafe { std::mem::zeroed() } };
-        let mut sink =
-            OwnStorage { calls, scratch_path: Some(path.clone()), scratch: None, object: None };
+        let mut sink = OwnStorage {
+            calls,
+            scratch_path: Some(path.clone()),
+            scratch: None,
+            object: None,
+            claimed: None,
+        };
         assert!(sink.open(&layout).unwrap().is_full() && path.exists());
         sink.finish().unwrap();
         assert!(!path.exists());

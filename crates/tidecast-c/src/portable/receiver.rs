@@ -221,7 +221,8 @@ pub extern "C" fn tidecast_receiver_add_edge(
     })
 }
 
-/// Says, after `OPEN`, that you hold a block of a title with this very hash. It is taken on trust.
+/// Says, after `OPEN`, that you hold a block of a title with this hash and this `block_length`, which
+/// differs between providers. It is taken on trust.
 #[unsafe(no_mangle)]
 pub extern "C" fn tidecast_receiver_hold_block(
     receiver: Option<&mut Receiver>,
