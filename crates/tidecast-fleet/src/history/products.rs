@@ -17,10 +17,11 @@ impl State {
     /// Notes the products that these indexes state, and the builds of those that state none.
     pub(crate) fn note_indexes(&mut self, indexes: &[Bytes]) {
         for index in indexes {
-            if let Some(product) = Product::stated_in(index) {
-                self.catalogue().products.note_index(object_of(index), product);
-            } else if let Some((build, name)) = build_in(index) {
-                self.catalogue().products.note_older_index(object_of(index), build, name);
+            let Some((build, name)) = build_in(index) else { continue };
+            let products = &mut self.catalogue().products;
+            match Product::stated_in(index) {
+                Some(product) => products.note_index(object_of(index), name, product),
+                None => products.note_older_index(object_of(index), build, name),
             }
         }
     }

@@ -15,7 +15,7 @@ use crate::product::{Lineage, Product};
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Products {
     /// By the hash of the index.
-    stated: MapS<ObjectId, Product>,
+    stated: MapS<ObjectId, Stated>,
     given: MapS<Name, Product>,
     /// The name and the index of each build that states none, by the build's hash. A record of 0.5 has only that.
     by_hash: MapS<ObjectId, SetS<(Name, ObjectId)>>,
@@ -24,10 +24,16 @@ pub struct Products {
     named: MapS<Name, SetS<Name>>,
 }
 
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+struct Stated {
+    build: Name,
+    product: Product,
+}
+
 impl Products {
     /// Notes what an index states.
-    pub fn note_index(&mut self, index: ObjectId, product: Product) {
-        self.stated.insert_cow(index, product);
+    pub fn note_index(&mut self, index: ObjectId, build: Name, product: Product) {
+        self.stated.insert_cow(index, Stated { build, product });
     }
 
     /// Notes which build an index is of, if it states no product.
@@ -47,9 +53,11 @@ impl Catalogue {
         self.stated_product(build).or_else(|| self.products.given.get(build))
     }
 
-    /// The one in its index.
+    /// The one in its index. A copy of that under another name is only a file: were it to have the product, a studio
+    /// could learn from it that the fleet has another's build.
     pub fn stated_product(&self, build: &Name) -> Option<&Product> {
-        self.products.stated.get(&self.titles.get(build)?.layout.object())
+        let stated = self.products.stated.get(&self.titles.get(build)?.layout.object())?;
+        (stated.build.as_str() == build.whole()).then_some(&stated.product)
     }
 
     /// Remembers the builds that a branch has now, before a change can drop any.

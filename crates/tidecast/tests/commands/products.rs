@@ -86,3 +86,28 @@ fn a_product_is_its_studios_at_every_fleet_and_whoever_publishes() {
     other.run(&format!("get --fleet fleet kestrel-remake -o {}", work.path("game").display()));
     assert_holds(&work, other.path("small").to_str().unwrap());
 }
+
+#[test]
+fn a_copy_of_an_index_shows_a_studio_nothing_and_gives_it_no_product() {
+    let (work, _up) = Workdir::with_fleet();
+    publish_small(&work, "first", "");
+    work.run("certificate issue-studio --fleet fleet kite --dir kite");
+    for name in ["hawk-1", "hawk-2"] {
+        work.run(&format!("publish --export site small --name {name} --product hawk/game"));
+        // A bundle has the index's hash after it.
+        let index = fs::read(work.path(&format!("site/private/bundles/{name}/index"))).unwrap();
+        fs::write(work.path(name), &index[..index.len() - 32]).unwrap();
+    }
+    work.run("import --fleet fleet site/private/bundles/hawk-1");
+    for on_the_fleet_or_not in ["hawk-1", "hawk-2"] {
+        let publish = format!("publish --fleet kite {on_the_fleet_or_not} --name kite-file");
+        work.refuse(&publish, "only for products that start with \"kite/\"");
+    }
+    // Version 0.7 let a studio list such a file, as the operator still may.
+    work.run("publish --fleet fleet hawk-1 --name kite-file");
+    assert!(!work.run("list --fleet kite --json").contains("hawk/game"));
+    work.refuse(
+        "publish --fleet kite small --name kite-1 --product hawk/game",
+        "only for products",
+    );
+}

@@ -57,7 +57,7 @@ impl Server {
         }
     }
 
-    async fn read_whole(&self, id: CopyId) -> Option<Bytes> {
+    pub(super) async fn read_whole(&self, id: CopyId) -> Option<Bytes> {
         let copy: Arc<StoredObject> = self.store.object(&id)?;
         let read = move |block| Some(copy.read(block, Vec::new()).ok()?.data().to_vec());
         let all = move || (0..id.layout.blocks()).map(read).collect::<Option<Vec<_>>>();

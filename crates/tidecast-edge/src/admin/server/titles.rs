@@ -5,6 +5,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use quinn::{RecvStream, SendStream};
 use tidecast_fleet::{Edit, Error, Format, Intent, Rejection, Stamp};
 use tidecast_sender::plan;
@@ -13,7 +14,7 @@ use tidecast_trust::Certificate;
 use tidecast_wire::catalogue::{Provider, Title};
 use tidecast_wire::ids::{BlockIndex, EdgeId, Name, ObjectId};
 use tidecast_wire::layout::{BLOCK_LOG2, Layout};
-use tidecast_wire::product::Product;
+use tidecast_wire::product::{Product, build_in};
 use tidecast_wire::proof::lone_block_hash;
 use tidecast_wire::secret::Secret;
 use tidecast_wire::studio::CopyId;
@@ -46,6 +47,11 @@ impl Server {
             Some(title) => agreed(Box::pin(self.fleet.index(title.layout.object()))).await?,
             None => None,
         };
+        // Whether the history has the same bytes for another build is not for a studio to learn.
+        let is_own = |index: &Bytes| {
+            build_in(index).is_some_and(|(_, build)| build.as_str() == name.whole())
+        };
+        let index = index.filter(is_own);
         let existing = title.map(|title| TitleStatus::new(name, &title));
         let revoked = self.fleet.credentials().revocations();
         Ok(Prepared { block_log2, edges: self.edges(), existing, index, revoked })
@@ -148,16 +154,21 @@ impl Server {
         layout: Layout,
         (options, index): (PublishOptions, Option<BuildIndex>),
     ) -> Answer<Listed> {
-        let intent = index.map_or(Ok(Intent::default()), |index| intent_of(index, layout))?;
-        if let Some(product) = intent.indexes.first().and_then(|index| Product::stated_in(index)) {
-            self.check_may_state(&product, caller)?;
-        }
+        let intent =
+            index.map_or(Ok(Intent::default()), |index| intent_of(index, layout, caller))?;
         // A studio's own copy is its proof that it has more than the hash. Another edge may have that copy.
         let studio = caller.studio().map(Arc::new);
-        if studio.is_some()
-            && self.store.object(&self.copy_for(caller, Some(&name), layout)).is_none()
-        {
-            return Err(Failure::NotNow("it has no whole copy".into()));
+        if studio.is_some() {
+            let lacks_it = || Failure::NotNow("it has no whole copy".into());
+            let copy = self.copy_for(caller, Some(&name), layout);
+            self.store.object(&copy).ok_or_else(lacks_it)?;
+            // Consoles take a title for an index by its bytes, whatever its publisher has called it.
+            if layout.length() <= MAX_INDEX_BYTES
+                && let Some(product) =
+                    Product::stated_in(&self.read_whole(copy).await.ok_or_else(lacks_it)?)
+            {
+                self.check_may_state(&product, caller)?;
+            }
         }
         let intent = Intent { states_time: options.release_at.is_some(), ..intent };
         let title = match self.title(&name) {
@@ -262,9 +273,15 @@ impl Server {
     }
 }
 
-fn intent_of(BuildIndex { bytes, parts, hold }: BuildIndex, layout: Layout) -> Answer<Intent> {
+fn intent_of(
+    BuildIndex { bytes, mut parts, hold }: BuildIndex,
+    layout: Layout,
+    caller: &Certificate,
+) -> Answer<Intent> {
     if bytes.len() as u64 > MAX_INDEX_BYTES || lone_block_hash(&bytes) != layout.object() {
         return Err(refused("the index is too long, or its bytes are not the title's"));
     }
+    // A refusal that named another's build would show that it exists.
+    parts.retain(|part| part.as_str().starts_with(&caller.prefix()));
     Ok(Intent { hold, parts: Some(parts), indexes: vec![bytes], ..Intent::default() })
 }

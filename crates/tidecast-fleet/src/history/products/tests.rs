@@ -8,7 +8,7 @@ use crate::history::fixture::{Fleet, NOW, SOON, listing, moving, name, part, rem
 impl Fleet {
     /// Lists a build whose index states a product, with a patch back to each of `bases`.
     fn publish_as(&mut self, build: &str, product: &str, bases: &[&str]) -> Result<(), Rejection> {
-        let fields = (build, (), (), (), (), (), (), product);
+        let fields = (Bytes::from_static(&[7; 32]), (), (), (build,), (), (), (), product);
         let index = [INDEX_MAGIC, &[INDEX_VERSION], &crate::codec::encode(&fields)].concat();
         let layout = Layout::new(object_of(&index), 1000, 16).unwrap();
         let Edit::Publish(_, title) = listing(name(build), None) else { unreachable!() };
