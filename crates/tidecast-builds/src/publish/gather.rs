@@ -65,7 +65,7 @@ type Fetched<V, T> = std::result::Result<V, <T as Titles>::Error>;
 type Lacking = HashMap<PieceHash, u64>;
 
 impl<'a, T: Titles> Gatherer<'a, T> {
-    /// The builds that it gives read `new`'s folder, so check afterwards that this has not changed.
+    /// The builds that it gives read `new`'s folder.
     pub fn new(titles: &'a T, new: &'a Build, spool: &'a Path) -> Self {
         let new = new.as_ref();
         let pieces = new.manifest.files().flat_map(|file| file.pieces());
@@ -116,9 +116,16 @@ impl<'a, T: Titles> Gatherer<'a, T> {
         }
         frames.iter().flat_map(hashes_of).for_each(|hash| _ = lacking.remove(&hash));
         require(lacking.is_empty(), "a title leaves out some of its build")?;
-        let scattered = Some(Scattered { lender: self.new.manifest.clone(), spool, places });
-        let folder = self.new.folder.reader();
-        Ok(Contents { manifest: manifest.into(), id: index.build, folder, scattered })
+        let scattered = Some(Scattered { lender: self.new.manifest.clone(), spool, places }.into());
+        let (folder, listing) = (self.new.folder.reader(), self.new.listing.clone());
+        Ok(Contents {
+            manifest: manifest.into(),
+            id: index.build,
+            folder,
+            scattered,
+            listing,
+            proves: false,
+        })
     }
 
     fn fetch_head(&self, origin: Origin, index: &Index) -> Fetched<(Manifest, Table), T> {

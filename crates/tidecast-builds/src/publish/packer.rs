@@ -1,6 +1,6 @@
 //! Writes a full title or a patch. Its bytes depend on the builds and the encoder alone, and not on the threads.
 
-use std::fs::File;
+use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
@@ -8,7 +8,7 @@ use std::path::Path;
 use rayon::prelude::*;
 use tidecast_wire::ids::{Name, ObjectId};
 
-use super::contents::{Contents, start_of};
+use super::contents::Contents;
 use super::delta::Differ;
 use super::frames::{self, FrameMap, MOST_FULL_FRAME_BYTES, WORTH_SHARING};
 use super::signature::Signature;
@@ -17,7 +17,7 @@ use crate::cipher::{Derivation, PartKey};
 use crate::compression::compress;
 use crate::error::{Error, Result, cant};
 use crate::index::Part;
-use crate::manifest::{Manifest, PIECE, Piece, hash_piece};
+use crate::manifest::{Manifest, PIECE, Piece};
 use crate::pack::{Buffers, MAX_FRAME_BYTES, Recipe, Table};
 
 /// An update holds a frame's old and new bytes at once, so a patch's frame is a small share of the build.
@@ -91,7 +91,18 @@ impl<'a> Packer<'a> {
         Ok((part, FrameMap::new(manifest, &table)))
     }
 
+    /// A patch reads the old build in many short runs, and to prove each would multiply its time. So it is made again
+    /// from proven pieces only if the stamps in the old build's folder have changed.
     pub fn write_patch(&self, old: &Contents, path: &Path) -> Result<Part> {
+        let part = self.write_patch_once(old, path);
+        if old.listing.check_unchanged().is_ok() {
+            return part;
+        }
+        fs::remove_file(path).map_err(cant("remove", path.display()))?;
+        self.write_patch_once(&old.proving(), path)
+    }
+
+    fn write_patch_once(&self, old: &Contents, path: &Path) -> Result<Part> {
         let manifest = &self.new.manifest;
         let pieces = frames::fresh_pieces(&old.manifest, manifest);
         let most = (self.new.size() / FRAMES_PER_BUILD).clamp(PIECE, MAX_FRAME_BYTES);
@@ -263,11 +274,7 @@ fn make_frame(base: Option<Base>, new: &Contents, pieces: &[Piece]) -> Result<Pa
 pub(super) fn read_checked(build: &Contents, pieces: &[Piece]) -> Result<Vec<u8>> {
     let (mut reader, mut bytes, mut at) = (build.reader(), vec![0; length_of(pieces)], 0);
     for piece in pieces {
-        let own = &mut bytes[at..][..piece.len];
-        reader.read(start_of(*piece), own)?;
-        if hash_piece(own) != build.manifest.hashes()[piece.number] {
-            return Err(Error::Changed(piece.file.path.into()));
-        }
+        reader.read_piece(*piece, &mut bytes[at..][..piece.len])?;
         at += piece.len;
     }
     Ok(bytes)

@@ -18,7 +18,6 @@ use crate::update::{JOURNAL, Record};
 pub struct Build {
     contents: Contents,
     omitted: Vec<String>,
-    listing: Listing,
 }
 
 /// What a folder held at one moment.
@@ -116,9 +115,15 @@ impl Build {
             draft.push(path, kind, own.expect("each piece was hashed"))?;
         }
         let manifest = draft.finish()?;
-        let contents =
-            Contents { id: manifest.id(), manifest: manifest.into(), folder, scattered: None };
-        Ok(Self { contents, omitted, listing })
+        let contents = Contents {
+            id: manifest.id(),
+            manifest: manifest.into(),
+            folder,
+            scattered: None,
+            listing: listing.into(),
+            proves: false,
+        };
+        Ok(Self { contents, omitted })
     }
 
     /// Fails with [`Error::Forbidden`] if it has a name that Windows can't hold. A build never changes, so
@@ -150,7 +155,7 @@ impl Build {
 
     /// What the folder held before it was read.
     pub fn listing(&self) -> &Listing {
-        &self.listing
+        &self.contents.listing
     }
 
     /// The links that [`OutwardLinks::Omit`] left out.

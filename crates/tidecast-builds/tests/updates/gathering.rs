@@ -89,6 +89,22 @@ fn a_gathered_build_gives_the_patches_that_its_folder_does() {
 }
 
 #[test]
+fn a_patch_is_made_from_the_bytes_that_were_hashed_or_not_at_all() {
+    let (spool, pack) = (TempDir::new().unwrap(), noise(1, 3 * MB));
+    let moved = [b"hotfix", &pack[..]].concat();
+    let [old, new] = [&pack, &moved].map(|bytes| build(&spool, [("pack".into(), bytes.clone())]));
+    let patch = || {
+        let mut release = release(&spool, "v2", &new, false);
+        release.patch_from(&old).map(|_| release.index())
+    };
+    let (first, path) = (patch().unwrap(), old.listing().files().next().unwrap());
+    fs::write(path.with_file_name("log"), "a file that is no part of the build").unwrap();
+    assert_eq!(patch().unwrap(), first);
+    fs::write(path, &moved).unwrap();
+    assert!(matches!(patch(), Err(Error::Changed(path)) if path == "pack"));
+}
+
+#[test]
 fn a_full_title_shares_nearly_all_its_frames_though_files_come_and_go() {
     let spool = TempDir::new().unwrap();
     let file = |nth: usize| (format!("{nth:04}"), noise(nth as u64, 1000 + nth * 7919 % 200_000));
