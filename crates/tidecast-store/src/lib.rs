@@ -43,7 +43,7 @@ pub use object::StoredObject;
 pub use precoded_file::precoded_offset;
 pub use replica::Replica;
 pub use shared::{Lender, SharedBytes, SharedExtent};
-pub use source::SourceFile;
+pub use source::{OpenFile, SourceFile};
 pub use store::{Store, StoreStatus};
 pub use turns::Turn;
 

@@ -3,16 +3,27 @@
 use std::fs::File;
 use std::io;
 use std::ops::Range;
-use std::os::unix::fs::{FileExt, MetadataExt};
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use quinn::SendStream;
+use rustix::fs::{AtFlags, StatxFlags};
 use tidecast_wire::ids::BlockIndex;
 use tidecast_wire::layout::Layout;
 
 use crate::files::{BlockFiles, prove};
 use crate::{Error, ReadError, SharedBytes, index, transfer};
+
+/// A file to publish. Every check and every byte that is sent goes by this one descriptor, and holds only while the
+/// file has the stamp that it had here.
+#[derive(Debug)]
+pub struct OpenFile {
+    /// For messages. It may name another file by now.
+    path: PathBuf,
+    data: File,
+    stamp: Stamp,
+}
 
 /// A hashed file, whose proofs are in an unnamed temporary file.
 #[derive(Debug)]
@@ -23,28 +34,53 @@ pub struct SourceFile {
 }
 
 /// A file's length, and when it was last written.
-type Stamp = (u64, i64, i64);
+#[derive(Clone, Copy, Debug, PartialEq)]
+struct Stamp {
+    length: u64,
+    seconds: i64,
+    nanoseconds: u32,
+}
 
-impl SourceFile {
-    /// The length of a file, if it is one that can be published.
-    pub fn length(path: &Path) -> Result<u64, Error> {
-        let metadata = path.metadata().map_err(Error::at(path))?;
-        if !metadata.is_file() {
+impl OpenFile {
+    /// Fails unless it is a regular file.
+    pub fn open(path: &Path) -> Result<Self, Error> {
+        // To open a pipe would wait for its writer.
+        if !path.metadata().map_err(Error::at(path))?.is_file() {
             return Err(Error::at(path)(io::Error::other("not a regular file")));
         }
-        Ok(metadata.len())
+        Self::new(File::open(path).map_err(Error::at(path))?, path)
     }
 
-    /// Hashes a file of `length` bytes, telling `progress` the size of each piece that it reads.
+    /// A regular file that is open already, and what to call it.
+    pub fn new(data: File, path: &Path) -> Result<Self, Error> {
+        Ok(Self { stamp: Stamp::of(&data).map_err(Error::at(path))?, path: path.into(), data })
+    }
+
+    /// Its descriptor.
+    pub fn data(&self) -> &File {
+        &self.data
+    }
+
+    /// Its length when it was opened.
+    pub fn length(&self) -> u64 {
+        self.stamp.length
+    }
+
+    /// Fails if it has been written to since then.
+    pub fn check_unchanged(&self) -> Result<(), Error> {
+        self.stamp.check(&self.data, &self.path)
+    }
+}
+
+impl SourceFile {
+    /// Hashes a file, telling `progress` the size of each piece that it reads.
     pub fn hash(
-        path: &Path,
-        length: u64,
+        file: OpenFile,
         block_log2: u8,
         progress: &(dyn Fn(u64) + Sync),
     ) -> Result<Self, Error> {
+        let (length, OpenFile { ref path, data, stamp }) = (file.length(), file);
         let shape = index::shape(length, block_log2)?;
-        let data = File::open(path).map_err(Error::at(path))?;
-        let stamp = stamp(&data).map_err(Error::at(path))?;
         let scratch = std::env::temp_dir();
         let proofs = tempfile::tempfile_in(&scratch).map_err(Error::at(&scratch))?;
         let read = |offset, bytes: &mut [u8]| {
@@ -70,13 +106,9 @@ impl SourceFile {
         self.files.layout
     }
 
-    /// Fails if the file has been written to since hashing began, even where it was already read.
+    /// Fails if the file has been written to since it was opened, even where it was already read.
     pub fn check_unchanged(&self) -> Result<(), Error> {
-        let now = stamp(&self.files.data).map_err(Error::at(&self.path))?;
-        if now != self.stamp || now.0 != self.layout().length() {
-            return Err(Error::Changed(self.path.clone()));
-        }
-        Ok(())
+        self.stamp.check(&self.files.data, &self.path)
     }
 
     /// Sends a run of blocks to a [`Hold::receive`](crate::Hold::receive), without the bytes that its lender has.
@@ -106,6 +138,22 @@ impl SourceFile {
     }
 }
 
-fn stamp(file: &File) -> io::Result<Stamp> {
-    file.metadata().map(|metadata| (metadata.len(), metadata.mtime(), metadata.mtime_nsec()))
+impl Stamp {
+    fn of(file: &File) -> io::Result<Self> {
+        // FUSE and NFS would otherwise answer from a cache, and show an earlier write only later.
+        let flags = AtFlags::EMPTY_PATH | AtFlags::STATX_FORCE_SYNC;
+        let stat = rustix::fs::statx(file, "", flags, StatxFlags::SIZE | StatxFlags::MTIME)?;
+        Ok(Self {
+            length: stat.stx_size,
+            seconds: stat.stx_mtime.tv_sec,
+            nanoseconds: stat.stx_mtime.tv_nsec,
+        })
+    }
+
+    fn check(self, file: &File, path: &Path) -> Result<(), Error> {
+        match Self::of(file).map_err(Error::at(path))? == self {
+            true => Ok(()),
+            false => Err(Error::Changed(path.into())),
+        }
+    }
 }

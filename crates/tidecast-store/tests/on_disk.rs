@@ -10,7 +10,7 @@ use rand::rngs::StdRng;
 use rand::{RngCore, SeedableRng};
 use tempfile::TempDir;
 use tidecast_net::Network;
-use tidecast_store::{Error, ReadError, SourceFile, Store, import};
+use tidecast_store::{Error, OpenFile, ReadError, SourceFile, Store, import};
 use tidecast_trust::{EdgeConfig, EdgeSpec, FleetDir, FleetSpec};
 use tidecast_wire::catalogue::Provider;
 use tidecast_wire::code::HashList;
@@ -173,9 +173,23 @@ fn a_file_that_shrinks_or_grows_while_it_is_hashed_is_reported() {
     for change in changes {
         fs::write(&path, random(4 * BLOCK)).unwrap();
         let file = File::options().append(true).open(&path).unwrap();
-        let hashed = SourceFile::hash(&path, 4 * BLOCK as u64, BLOCK_LOG2, &|_| change(&file));
+        let hashed =
+            SourceFile::hash(OpenFile::open(&path).unwrap(), BLOCK_LOG2, &|_| change(&file));
         assert!(matches!(hashed, Err(Error::Changed(_))), "{hashed:?}");
     }
+}
+
+#[test]
+fn a_file_is_hashed_as_it_was_opened_or_not_at_all() {
+    let disk = Disk::new();
+    let path = disk.dir.path().join("patch");
+    fs::write(&path, "whole").unwrap();
+    let [grown, replaced] = [(); 2].map(|()| OpenFile::open(&path).unwrap());
+    let mut writer = File::options().append(true).open(&path).unwrap();
+    fs::remove_file(&path).and_then(|()| fs::write(&path, "ha")).unwrap();
+    assert_eq!(SourceFile::hash(replaced, BLOCK_LOG2, &|_| {}).unwrap().layout().length(), 5);
+    writer.write_all(b"more").unwrap();
+    assert!(matches!(SourceFile::hash(grown, BLOCK_LOG2, &|_| {}), Err(Error::Changed(_))));
 }
 
 #[test]

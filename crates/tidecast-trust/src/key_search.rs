@@ -1,6 +1,9 @@
 //! Finds private keys in files that are about to be published, and tells Tidecast's from a game's own.
 
+mod digits;
+mod escapes;
 mod forms;
+mod text;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
@@ -14,11 +17,15 @@ use rustls::SignatureScheme::{ECDSA_NISTP256_SHA256, ED25519, RSA_PKCS1_SHA256};
 use rustls::pki_types::PrivateKeyDer;
 use tidecast_wire::token::PublicKey;
 
-use self::forms::Found;
+use self::text::{Decoded, Standing};
 use crate::{FleetDir, authority, key_mark};
 
 /// What a key signs to show which it is. It has spaces, so it is no token.
 const CHALLENGE: &[u8] = b"tidecast: is this a key of the fleet?";
+/// Bare bytes look like any hash, and each costs two questions to an edge, so only so many are tried as token keys.
+const MOST_BARE: usize = 32;
+/// More than so many in one stretch of a file are a list of hashes, unless they are labelled.
+const FEW_BARE: usize = 8;
 
 /// The keys and certificates in the files that it has been shown.
 #[derive(Clone, Default)]
@@ -27,17 +34,28 @@ pub struct KeySearch {
     own_secrets: BTreeSet<[u8; 32]>,
     /// The first file with one of those, or with a key that has Tidecast's mark.
     with_secret: Option<PathBuf>,
-    /// Each signing key's signature of the challenge.
-    signatures: BTreeMap<Vec<u8>, PathBuf>,
+    /// Each signing key's signature of the challenge, by the hash of its DER.
+    signatures: BTreeMap<[u8; 32], Signature>,
+    /// The likeliest of the bytes that may be a key with nothing around it.
+    bare: BTreeMap<(Standing, [u8; 32]), PathBuf>,
     /// The public half of each Ed25519 key.
     public_halves: BTreeMap<Vec<u8>, PathBuf>,
     /// The public keys of the publisher's fleet, and those in certificates of any fleet.
     certified: BTreeSet<Vec<u8>>,
 }
 
+/// With one, an edge can say whether a key signs tokens, and yet tells nobody who has only a public key.
+#[derive(Clone)]
+pub struct Signature {
+    /// The key's signature of a fixed text.
+    pub bytes: Vec<u8>,
+    /// The first file that has the key.
+    pub file: PathBuf,
+}
+
 impl KeySearch {
-    /// No key or certificate is longer, even in UTF-16. Stretches of one file must overlap by this much.
-    pub const LONGEST: usize = 16 << 10;
+    /// No key or certificate is longer, even as a program's array of bytes. Stretches of one file must overlap by this much.
+    pub const LONGEST: usize = 32 << 10;
 
     /// A search that knows the keys in a fleet's folder and those of its edges, as far as this user may read them.
     pub fn new(fleet: &FleetDir) -> Self {
@@ -47,43 +65,82 @@ impl KeySearch {
         let (mut own_secrets, top) = (BTreeSet::new(), list(fleet.path()));
         for path in top.iter().flat_map(|folder| list(folder)).chain(top.iter().cloned()) {
             if path.extension().is_some_and(|it| it == "key") && path.is_file() {
-                let bytes = fs::read(path).unwrap_or_default();
-                forms::search(&bytes, &mut |found| own_secrets.extend(secret(found)));
+                let text = fs::read(path).unwrap_or_default();
+                own_secrets.extend(pem::parse(&text).ok().and_then(|key| seed(key.contents())));
+                own_secrets.extend(<[u8; 32] as hex::FromHex>::from_hex(text.trim_ascii()));
             }
         }
         Self { own_secrets, certified: BTreeSet::from_iter(fleet.public_keys()), ..Self::default() }
     }
 
-    /// Looks through a stretch of the file at `path`.
-    pub fn note(&mut self, bytes: &[u8], path: &Path) {
-        forms::search(bytes, &mut |found| {
-            if secret(found)
-                .is_some_and(|it| key_mark::is_marked(&it) || self.own_secrets.contains(&it))
-            {
-                self.with_secret.get_or_insert_with(|| path.into());
-            }
-            if let Found::Der(der) = found {
-                self.certified.extend(authority::certified_key(der));
-                if let Ok(pair) = Ed25519KeyPair::from_pkcs8_maybe_unchecked(der) {
-                    let public = pair.public_key().as_ref().into();
-                    self.public_halves.entry(public).or_insert_with(|| path.into());
-                }
-                if let Some(signature) = sign(der) {
-                    self.signatures.entry(signature).or_insert_with(|| path.into());
+    /// Looks through a stretch of the file at `path`. It undoes one layer of any text there, such as base64 or
+    /// UTF-16, and gives the result to `search_again`, which should bound how deep that goes.
+    pub fn note(
+        &mut self,
+        bytes: &[u8],
+        path: &Path,
+        search_again: &mut dyn FnMut(&mut Self, &[u8]),
+    ) {
+        forms::search(bytes, &mut |der| self.note_der(der, path));
+        let mut unlabelled = BTreeSet::new();
+        text::decode(bytes, &mut |decoded| match decoded {
+            Decoded::Bytes(bytes) => search_again(self, bytes),
+            Decoded::Bare { secret, standing } => {
+                self.note_secret(&secret, path);
+                match standing {
+                    Standing::Labelled => self.note_bare((standing, secret), path),
+                    Standing::Alone if unlabelled.len() <= FEW_BARE => {
+                        _ = unlabelled.insert(secret)
+                    }
+                    Standing::Alone | Standing::Embedded => {}
                 }
             }
         });
+        if unlabelled.len() <= FEW_BARE {
+            unlabelled
+                .into_iter()
+                .for_each(|secret| self.note_bare((Standing::Alone, secret), path));
+        }
+    }
+
+    fn note_der(&mut self, der: &[u8], path: &Path) {
+        let hash = blake3::hash(der).into();
+        if self.signatures.contains_key(&hash) {
+            return;
+        }
+        seed(der).iter().for_each(|seed| self.note_secret(seed, path));
+        self.certified.extend(authority::certified_key(der));
+        if let Ok(pair) = Ed25519KeyPair::from_pkcs8_maybe_unchecked(der) {
+            let public = pair.public_key().as_ref().into();
+            self.public_halves.entry(public).or_insert_with(|| path.into());
+        }
+        self.signatures.extend(sign(der, path).map(|signature| (hash, signature)));
+    }
+
+    fn note_secret(&mut self, secret: &[u8; 32], path: &Path) {
+        if key_mark::is_marked(secret) || self.own_secrets.contains(secret) {
+            self.with_secret.get_or_insert_with(|| path.into());
+        }
+    }
+
+    fn note_bare(&mut self, ranked: (Standing, [u8; 32]), path: &Path) {
+        self.bare.entry(ranked).or_insert_with(|| path.into());
+        if self.bare.len() > MOST_BARE {
+            self.bare.pop_last();
+        }
     }
 
     /// As if it had gone on to be shown what `next` has been.
     pub fn followed_by(mut self, next: Self) -> Self {
         self.with_secret = self.with_secret.or(next.with_secret);
         self.certified.extend(next.certified);
-        for (own, later) in
-            [(&mut self.signatures, next.signatures), (&mut self.public_halves, next.public_halves)]
-        {
-            later.into_iter().for_each(|(key, path)| _ = own.entry(key).or_insert(path));
-        }
+        next.signatures
+            .into_iter()
+            .for_each(|(key, it)| _ = self.signatures.entry(key).or_insert(it));
+        next.public_halves
+            .into_iter()
+            .for_each(|(key, it)| _ = self.public_halves.entry(key).or_insert(it));
+        next.bare.into_iter().for_each(|(ranked, path)| self.note_bare(ranked, &path));
         self
     }
 
@@ -94,10 +151,12 @@ impl KeySearch {
         self.with_secret.as_ref().or_else(certified).map(PathBuf::as_path)
     }
 
-    /// A signature by each key, and its file. With one, an edge can say whether the key signs tokens,
-    /// and yet tells nobody who has only a public key.
-    pub fn signatures(&self) -> impl Iterator<Item = (&[u8], &Path)> {
-        self.signatures.iter().map(|(signature, path)| (&signature[..], path.as_path()))
+    /// A signature by each key.
+    pub fn signatures(&self) -> Vec<Signature> {
+        let bare = self.bare.iter().flat_map(|((_, secret), path)| {
+            forms::around_bare(secret).into_iter().filter_map(|der| sign(&der, path))
+        });
+        self.signatures.values().cloned().chain(bare).collect()
     }
 
     /// Whether one of [`Self::signatures`] is by this key.
@@ -115,20 +174,17 @@ impl KeySearch {
     }
 }
 
-fn secret(found: Found) -> Option<[u8; 32]> {
-    match found {
-        Found::Hex(secret) => Some(secret),
-        Found::Der(der) => seed(der),
-    }
-}
-
-fn sign(der: &[u8]) -> Option<Vec<u8>> {
+fn sign(der: &[u8], file: &Path) -> Option<Signature> {
     let der = PrivateKeyDer::try_from(der).ok()?.clone_key();
     let key = rustls::crypto::aws_lc_rs::sign::any_supported_type(&der).ok()?;
-    key.choose_scheme(&[ED25519, ECDSA_NISTP256_SHA256, RSA_PKCS1_SHA256])?.sign(CHALLENGE).ok()
+    let signer = key.choose_scheme(&[ED25519, ECDSA_NISTP256_SHA256, RSA_PKCS1_SHA256])?;
+    Some(Signature { bytes: signer.sign(CHALLENGE).ok()?, file: file.into() })
 }
 
 fn seed(der: &[u8]) -> Option<[u8; 32]> {
     let pair = Ed25519KeyPair::from_pkcs8_maybe_unchecked(der).ok()?;
     pair.seed().ok()?.as_be_bytes().ok()?.as_ref().try_into().ok()
 }
+
+#[cfg(test)]
+mod tests;

@@ -39,7 +39,7 @@ pub use feed_file::{BadLines, FeedReader};
 pub use files::{create_private, parse_toml, read_text, read_toml, write_private};
 pub use fleet_dir::{EdgeSpec, FleetDir, FleetSpec, Heard, Record};
 pub use identity::console_id;
-pub use key_search::KeySearch;
+pub use key_search::{KeySearch, Signature};
 pub use map_file::{MapText, parse_map, spell_differences, spell_map, spell_relay};
 pub use mirror_signer::MirrorSigner;
 pub use public_keys::{PublicKeys, parse_public_keys, to_jwk};

@@ -16,7 +16,7 @@ use crate::destination::{Destination, DestinationOption};
 use crate::export::Export;
 use crate::meter::Meter;
 use crate::output::counted;
-use crate::source::Source;
+use crate::source::{Local, Source};
 use crate::{FleetOption, builds, note, print_json, print_table, say};
 
 /// A release time further back than this is taken for a slip, such as last year's date.
@@ -150,17 +150,10 @@ impl Publish {
             titles.is_empty() || titles.iter().any(|title| title.name == name),
             "an interrupted publish of a folder has taken the name {name}"
         );
-        let local = self.source.open(&mut Meter::new())?;
-        crate::stray_keys::check_file(fleet, client, &local.path())?;
-        let outcome = put(
-            client,
-            admin::Upload { path: &local.path(), expected, basis: None },
-            &name,
-            options,
-        );
-        if matches!(outcome, Ok(_) | Err(admin::Error::UnexpectedHash { .. })) {
-            local.discard();
-        }
+        let Local { file, spool } = self.source.open(&mut Meter::new())?;
+        crate::stray_keys::check_file(fleet, client, &file)?;
+        let outcome = put(client, admin::Upload { file, expected, basis: None }, &name, options);
+        spool.filter(|_| outcome.is_ok()).into_iter().for_each(|spool| spool.remove());
         Ok(outcome?)
     }
 }

@@ -209,7 +209,7 @@ impl Client {
         options: PublishOptions,
         progress: &mut dyn FnMut(Progress),
     ) -> Result<Published, Error> {
-        self.upload(file.into(), name, options, progress)
+        self.upload(file.try_into()?, name, options, progress)
     }
 
     /// The same, with what else is known of the file.
@@ -234,7 +234,13 @@ impl Client {
         // Consoles fetch it by unicast.
         let options =
             (PublishOptions { channels: Some(1), release_at }, Some(index), self.stamp()?);
-        self.runtime.block_on(publish::file(&self.fleet, file.into(), name, options, &mut |_| {}))
+        self.runtime.block_on(publish::file(
+            &self.fleet,
+            file.try_into()?,
+            name,
+            options,
+            &mut |_| {},
+        ))
     }
 
     /// The bytes of an index or a preview, if the history keeps them. It may be withdrawn or lost.

@@ -42,7 +42,7 @@ pub use tidecast_fleet::{
     Edge, Edit, Genesis, MAX_REVOKED, MAX_VOTERS, Members, Outcome, Standing,
 };
 pub use tidecast_sender::links::{LinkStatus, RelayStatus};
-pub use tidecast_store::{SharedBytes, SharedExtent};
+pub use tidecast_store::{OpenFile, SharedBytes, SharedExtent};
 use tidecast_wire::ids::{EdgeId, Name, ObjectId};
 pub use watch::{Look, Watcher};
 

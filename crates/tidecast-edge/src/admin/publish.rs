@@ -13,7 +13,7 @@ use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use serde::Serialize;
 use tidecast_fleet::Stamp;
-use tidecast_store::SourceFile;
+use tidecast_store::{OpenFile, SourceFile};
 use tidecast_trust::{FleetDir, Role};
 use tidecast_wire::ids::{EdgeId, Name, ObjectId};
 use tidecast_wire::layout::Layout;
@@ -62,31 +62,33 @@ pub struct Published {
 }
 
 /// A file to publish.
-pub struct Upload<'a> {
-    /// Where it is.
-    pub path: &'a Path,
+pub struct Upload {
+    /// Nothing is listed if it has been written since it was opened.
+    pub file: OpenFile,
     /// With this, nothing is sent unless it has that hash.
     pub expected: Option<ObjectId>,
     /// A title that has some of its bytes.
     pub basis: Option<Basis>,
 }
 
-impl<'a> From<&'a Path> for Upload<'a> {
-    fn from(path: &'a Path) -> Self {
-        Self { path, expected: None, basis: None }
+impl TryFrom<&Path> for Upload {
+    type Error = Error;
+
+    fn try_from(path: &Path) -> Result<Self, Error> {
+        Ok(Self { file: OpenFile::open(path)?, expected: None, basis: None })
     }
 }
 
 pub(super) async fn file(
     fleet: &FleetDir,
-    Upload { path, expected, basis }: Upload<'_>,
+    Upload { file, expected, basis }: Upload,
     name: Name,
     (options, index, stamp): (PublishOptions, Option<BuildIndex>, Stamp),
     progress: &mut dyn FnMut(Progress),
 ) -> Result<Published, Error> {
-    let length = SourceFile::length(path)?;
+    let length = file.length();
     let publish = Publish::prepare(fleet, name, length, options).await?;
-    let source = hash(path, length, publish.prepared.block_log2, progress).await?;
+    let source = hash(file, publish.prepared.block_log2, progress).await?;
     let found = source.layout().object();
     if let Some(expected) = expected.filter(|expected| *expected != found) {
         return Err(Error::UnexpectedHash { expected, found, length });
@@ -110,17 +112,14 @@ pub(super) fn is_studio(fleet: &FleetDir) -> bool {
 }
 
 async fn hash(
-    path: &Path,
-    total_bytes: u64,
+    file: OpenFile,
     block_log2: u8,
     progress: &mut dyn FnMut(Progress),
 ) -> Result<SourceFile, Error> {
-    let (path, done) = (path.to_owned(), Arc::new(AtomicU64::new(0)));
+    let (total_bytes, done) = (file.length(), Arc::new(AtomicU64::new(0)));
     let counter = done.clone();
     let mut hashing = pin!(tokio::task::spawn_blocking(move || {
-        SourceFile::hash(&path, total_bytes, block_log2, &|read| {
-            _ = counter.fetch_add(read, Relaxed)
-        })
+        SourceFile::hash(file, block_log2, &|read| _ = counter.fetch_add(read, Relaxed))
     }));
     loop {
         let hashed = timeout(PROGRESS_EVERY, &mut hashing).await;

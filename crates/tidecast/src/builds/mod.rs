@@ -20,7 +20,7 @@ use anyhow::{Context, Result, ensure};
 use clap::Args;
 use jiff::Timestamp;
 use tidecast_builds::{Build, Contents, Gatherer, Index, Part, Product, Release, Report, Task};
-use tidecast_edge::admin::{Basis, Client, PublishOptions, Published};
+use tidecast_edge::admin::{self, Basis, Client, PublishOptions, Published};
 use tidecast_fleet::HELD;
 use tidecast_wire::ids::Name;
 
@@ -35,7 +35,7 @@ use self::upload::Uploader;
 use crate::meter::Meter;
 use crate::source::{Source, cant_write};
 use crate::stray_keys::Owner;
-use crate::titles::now;
+use crate::titles::{is_taken, now};
 use crate::{FleetOption, note};
 
 #[derive(Args)]
@@ -187,13 +187,15 @@ impl Publisher<'_> {
         let uploader =
             Uploader { client, name, options, holds, is_preload: choices.preload, searched };
         let upload = || -> Result<_> {
-            let (published, mut sent) =
-                uploader.upload((release.parts(), &index, &preview), basis, spool.path(), check)?;
+            let outcome =
+                uploader.upload((release.parts(), &index, &preview), basis, spool.path(), check);
+            if let Some(error) = outcome.as_ref().err().filter(|_| !is_repeat) {
+                self.clear_up_after(error);
+            }
+            let (published, sent) = outcome?;
             if is_repeat {
-                if !choices.no_patches {
-                    sent.extend(self.mend_later_patches(&build, (&shelf, spool.path()), report));
-                }
-                self.give_up_lost_patches(&index, &sent)?;
+                let base = (!choices.no_patches).then_some(&build);
+                self.settle_patches(base, (&index, sent), (&shelf, spool.path()), report)?;
                 self.give_product(&index, &shelf)?;
             }
             Ok(published)
@@ -212,6 +214,26 @@ impl Publisher<'_> {
             published,
             exported: None,
         })
+    }
+
+    /// Withdraws the parts of a new build that was refused. This fails, as it should, if any command has listed an index
+    /// since this one began. After any other failure they stay, so that the command need not send them again.
+    fn clear_up_after(&self, error: &anyhow::Error) {
+        let name = self.name;
+        let is_refused = match error.downcast_ref() {
+            Some(admin::Error::Refused(_)) => true,
+            Some(admin::Error::NotStored { .. }) => false,
+            _ if error.is::<tidecast_builds::Error>() => true,
+            _ => return,
+        };
+        let titles = self.client.committed_titles(Some(name)).unwrap_or_default();
+        let is_unfinished = titles.iter().any(|title| !title.withdrawn)
+            && titles.iter().all(|title| title.name != *name);
+        if is_unfinished && !(is_refused && is_taken(&self.client.withdraw(name.clone()))) {
+            note!(
+                "The edges keep and hold what was sent of {name}, until you publish or withdraw it"
+            );
+        }
     }
 
     /// Makes the full title, the patches and the index.

@@ -14,9 +14,33 @@ use crate::note;
 use crate::titles::{check_taken, put};
 
 impl Publisher<'_> {
+    /// Brings back the patches that can be made from `build`, and withdraws the lost ones that were not `sent`.
+    ///
+    /// The index's entry has edited every part, and the fleet would take that for another command's change. So this
+    /// is a command of its own, which begins by seeing that the build is still up.
+    pub(super) fn settle_patches(
+        &self,
+        build: Option<&Build>,
+        (index, mut sent): (&Index, BTreeSet<Name>),
+        shelf: (&Shelf, &Path),
+        report: Report,
+    ) -> Result<()> {
+        let mut client = self.fleet.client()?;
+        client.begin()?;
+        let titles = client.committed_titles(Some(self.name))?;
+        if titles.iter().any(|title| title.name == *self.name && !title.withdrawn) {
+            let later = Publisher { client: &client, ..*self };
+            sent.extend(
+                build.into_iter().flat_map(|it| later.mend_later_patches(it, shelf, report)),
+            );
+            later.give_up_lost_patches(index, &sent)?;
+        }
+        Ok(())
+    }
+
     /// Makes again the patches that later builds' publishes made from `build` and back to it, and returns their names.
     /// So builds may come back in any order.
-    pub(super) fn mend_later_patches(
+    fn mend_later_patches(
         &self,
         build: &Build,
         (shelf, spool): (&Shelf, &Path),
@@ -40,7 +64,7 @@ impl Publisher<'_> {
                 for (part, path) in release.parts().iter().filter(|it| wanted.contains(&it.0)) {
                     check_taken(put(
                         self.client,
-                        path.as_path().into(),
+                        path.as_path().try_into()?,
                         &part.name(),
                         PublishOptions::default(),
                     ))?;
@@ -56,7 +80,7 @@ impl Publisher<'_> {
     }
 
     /// Players do without a withdrawn patch, while a lost one would keep the fleet from being ready.
-    pub(super) fn give_up_lost_patches(&self, index: &Index, sent: &BTreeSet<Name>) -> Result<()> {
+    fn give_up_lost_patches(&self, index: &Index, sent: &BTreeSet<Name>) -> Result<()> {
         let back = index.patches.iter().filter(|patch| patch.from == index.build);
         let back = BTreeSet::from_iter(back.map(|patch| patch.part.name()));
         let is_own = |name: &Name| name.owner().as_ref() == Some(self.name) || back.contains(name);

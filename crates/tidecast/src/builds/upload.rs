@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result};
 use tidecast_builds::{Index, Part};
 use tidecast_edge::admin::{
-    self, Basis, BuildIndex, Client, PublishOptions, Published, TitleStatus, Upload,
+    self, Basis, BuildIndex, Client, OpenFile, PublishOptions, Published, TitleStatus, Upload,
 };
 use tidecast_fleet::HELD;
 use tidecast_wire::ids::Name;
@@ -28,7 +28,7 @@ pub(super) struct Uploader<'a> {
 impl Uploader<'_> {
     /// A repeat keeps the `index` that it had, and checks or mends the titles that this lists.
     /// The full title is sent without what it shares with any `basis`.
-    /// `last_check` comes before the step that binds the name. It also returns the parts that it sent.
+    /// `last_check` comes once the build's own parts are sent. It also returns the parts that it sent.
     pub(super) fn upload(
         &self,
         (parts, index, keyless): (&[(Part, PathBuf)], &Index, &Index),
@@ -57,18 +57,26 @@ impl Uploader<'_> {
             let basis = basis.clone().filter(|_| *part == index.full);
             put(
                 self.client,
-                Upload { path, expected: Some(part.object), basis },
+                Upload { file: OpenFile::open(path)?, expected: Some(part.object), basis },
                 &part.name(),
                 options,
             )
         };
         let mut confirmed = Vec::new();
-        for part in parts.iter().filter(|it| named.contains(&it.0.name())) {
-            let outcome = send(part, release_at);
-            confirmed.extend(outcome.is_ok().then_some(part));
-            check_taken(outcome)?;
-            sent.insert(part.0.name());
-        }
+        let mut send_all = |parts: Vec<_>| {
+            parts.into_iter().try_for_each(|part| {
+                let outcome = send(part, release_at);
+                confirmed.extend(outcome.is_ok().then_some(part));
+                sent.insert(part.0.name());
+                check_taken(outcome)
+            })
+        };
+        // A patch back is the earlier build's, so no withdrawal of this one would free it after a refusal.
+        let parts = parts.iter().filter(|it| named.contains(&it.0.name()));
+        let (own, back) = parts.partition(|(part, _)| part.owner == *self.name);
+        send_all(own)?;
+        last_check()?;
+        send_all(back)?;
         // Edges can lose a part while the later ones are sent, or while the command is paused.
         let send_lost = |release_at| {
             let status = self.client.status();
@@ -76,7 +84,6 @@ impl Uploader<'_> {
             lost.try_for_each(|part| check_taken(send(part, release_at)))
         };
         send_lost(release_at)?;
-        last_check()?;
         let put_index = |index: &Index, name: &Name, release_at| -> Result<_> {
             let (path, bytes) = (spool.join("index"), index.encode());
             fs::write(&path, &bytes)?;

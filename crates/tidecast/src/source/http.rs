@@ -14,7 +14,9 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Error, Result, anyhow, bail, ensure};
 use indicatif::DecimalBytes;
+use tidecast_edge::admin;
 use tidecast_http::{Authorities, Client, Request, Response, StatusCode, Url, header};
+use tidecast_wire::ids::ObjectId;
 
 use super::response::Head;
 use super::spool::{Spool, Version};
@@ -85,7 +87,17 @@ impl<'a> Download<'a> {
     }
 
     pub fn fill(&mut self, spool: &mut Spool, meter: &mut Meter) -> Result<()> {
-        let Err(error) = self.fetch_one_version(spool, meter) else { return Ok(()) };
+        // Only a hash says that a copy from an earlier command is still what is wanted.
+        if self.source.expect_hash.is_some() && spool.is_whole() {
+            if self.is_expected(spool) {
+                return Ok(());
+            }
+            spool.start(Version::default())?;
+        }
+        let Err(error) = self.fetch_one_version(spool, meter) else {
+            // A wrong copy is kept under the right one's hash, so it must not outlive this command.
+            return self.check_hash(spool).inspect_err(|_| _ = spool.start(Version::default()));
+        };
         if self.resumable_from(spool).is_none() {
             spool.start(Version::default())?;
             return Err(error);
@@ -104,10 +116,6 @@ impl<'a> Download<'a> {
     }
 
     fn fetch_one_version(&mut self, spool: &mut Spool, meter: &mut Meter) -> Result<()> {
-        // Only a hash says that a copy from an earlier command is still what is wanted.
-        if self.source.expect_hash.is_some() && spool.is_whole() {
-            return Ok(());
-        }
         let needs_no_second_look = self.source.expect_hash.is_some() || self.source.unchecked;
         let mut copies = Vec::new();
         loop {
@@ -307,11 +315,18 @@ impl<'a> Download<'a> {
     }
 
     fn is_expected(&self, spool: &Spool) -> bool {
-        let hash = || {
-            let file = fs::File::open(spool.path()).ok()?;
-            Some(blake3::Hasher::new().update_reader(file).ok()?.finalize().to_string())
-        };
-        self.source.expect_hash.is_some_and(|expected| hash() == Some(expected.to_string()))
+        self.source.expect_hash.is_some() && self.check_hash(spool).is_ok()
+    }
+
+    fn check_hash(&self, spool: &Spool) -> Result<()> {
+        let Some(expected) = self.source.expect_hash else { return Ok(()) };
+        let file = fs::File::open(spool.path())?;
+        let found = ObjectId(blake3::Hasher::new().update_reader(file)?.finalize().into());
+        ensure!(
+            found == expected,
+            admin::Error::UnexpectedHash { expected, found, length: spool.held() }
+        );
+        Ok(())
     }
 }
 

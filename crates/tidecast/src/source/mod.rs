@@ -11,12 +11,13 @@ pub mod writers;
 
 use std::fs::{self, File};
 use std::io::{self, IsTerminal, Read, Seek, Write};
-use std::os::fd::{AsFd, AsRawFd};
+use std::os::fd::AsFd;
 use std::path::{Path, PathBuf};
 use std::{env, fmt};
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
+use tidecast_edge::admin::OpenFile;
 use tidecast_http::Url;
 use tidecast_trust::units::Span;
 use tidecast_wire::ids::ObjectId;
@@ -63,10 +64,10 @@ enum Place {
 }
 
 /// A source's bytes, as a regular file.
-pub enum Local {
-    InPlace(PathBuf),
-    Unnamed(File),
-    Fetched(Box<Spool>),
+pub struct Local {
+    pub file: OpenFile,
+    /// The copy of a URL, which is kept until it is removed, so that the command can resume.
+    pub spool: Option<Spool>,
 }
 
 impl Source {
@@ -83,9 +84,9 @@ impl Source {
     pub fn open(&self, meter: &mut Meter) -> Result<Local> {
         let local = self.fetch(meter)?;
         if let Some(expected) = self.expect_size {
-            let length = fs::metadata(local.path())?.len();
+            let length = local.file.length();
             if length != expected {
-                local.discard();
+                local.spool.into_iter().for_each(Spool::remove);
                 bail!("it has {length} bytes, and {expected} were expected");
             }
         }
@@ -100,8 +101,7 @@ impl Source {
     fn fetch(&self, meter: &mut Meter) -> Result<Local> {
         match &self.place {
             Place::Path(path) if !self.is_spooled() => {
-                self.check_finished(&File::open(path)?)?;
-                Ok(Local::InPlace(path.clone()))
+                Ok(Local { file: self.open_finished(|| File::open(path))?, spool: None })
             }
             Place::Path(path) => self.read_stream(File::open(path)?, meter),
             Place::StandardInput => {
@@ -111,25 +111,27 @@ impl Source {
                 let mut download = http::Download::new(url, self)?;
                 let mut spool = Spool::open(&self.spool_folder()?, &download.key())?;
                 download.fill(&mut spool, meter)?;
-                Ok(Local::Fetched(spool.into()))
+                Ok(Local { file: OpenFile::open(&spool.path())?, spool: Some(spool) })
             }
         }
     }
 
     fn read_stream(&self, mut stream: File, meter: &mut Meter) -> Result<Local> {
         ensure!(!stream.is_terminal(), "it is a terminal, and should be a pipe or a file");
-        if !stream.metadata()?.is_file() {
+        let original = if !stream.metadata()?.is_file() {
             ensure!(
                 self.is_vouched_for(),
                 "a pipe ends in the same way when the program before it fails halfway. \
                  Write it to a file and publish that, or {VOUCH}"
             );
+            None
         } else {
-            self.check_finished(&stream)?;
+            let file = self.open_finished(|| stream.try_clone())?;
             if stream.stream_position()? == 0 {
-                return Ok(Local::Unnamed(stream));
+                return Ok(Local { file, spool: None });
             }
-        }
+            Some(file)
+        };
         // A larger pipe saves most of the switches between the two programs. It may not be a pipe.
         _ = rustix::pipe::fcntl_setpipe_size(&stream, CHUNK);
         let folder = self.spool_folder()?;
@@ -145,16 +147,21 @@ impl Source {
             length > 0 || self.expect_hash.is_some() || self.expect_size.is_some(),
             "nothing came, as when the program before it in a pipe fails. For an empty title, publish an empty file"
         );
-        Ok(Local::Unnamed(copy))
+        original.as_ref().map(OpenFile::check_unchanged).transpose()?;
+        Ok(Local { file: OpenFile::new(copy, &folder)?, spool: None })
     }
 
-    fn check_finished(&self, file: &File) -> Result<()> {
+    /// A program that starts to write it after this check changes its stamp.
+    fn open_finished(&self, open: impl Fn() -> io::Result<File>) -> Result<OpenFile> {
+        let stamped = || anyhow::Ok(OpenFile::new(open()?, self.to_string().as_ref())?);
         // A size is not enough, since many programs give a file its length before its bytes.
         if self.expect_hash.is_some() || self.unchecked {
-            Ok(())
-        } else {
-            writers::check_file(file)
+            return stamped();
         }
+        // This waits for a writer that is about to finish, whose last bytes must come before the stamp.
+        writers::check_file(&open()?)?;
+        let file = stamped()?;
+        writers::check_file(file.data()).map(|()| file)
     }
 
     pub fn spool_folder(&self) -> Result<PathBuf> {
@@ -165,23 +172,6 @@ impl Source {
         let folder = folder.context("there is no home folder to keep it in: give --spool")?;
         fs::create_dir_all(&folder).with_context(|| cant_write(&folder))?;
         Ok(folder)
-    }
-}
-
-impl Local {
-    pub fn path(&self) -> PathBuf {
-        match self {
-            Self::InPlace(path) => path.clone(),
-            Self::Unnamed(file) => format!("/proc/self/fd/{}", file.as_raw_fd()).into(),
-            Self::Fetched(spool) => spool.path(),
-        }
-    }
-
-    /// Deletes a copy that was kept so that the command could resume.
-    pub fn discard(self) {
-        if let Self::Fetched(spool) = self {
-            spool.remove();
-        }
     }
 }
 

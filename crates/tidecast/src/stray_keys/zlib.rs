@@ -3,8 +3,6 @@
 //! Its header is two bytes, which random data has every 2 KB. To start a decoder takes microseconds, so the start of
 //! the first deflate block (RFC 1951) is checked here, which takes some tens of nanoseconds.
 
-/// Eight sizes of window, at four levels each.
-pub const HEADERS: usize = 32;
 /// So many places are tested in one loop with no branch, which the compiler turns into vector instructions.
 const TILE: usize = 8 << 10;
 /// Random bytes break a rule of the fixed code within a few symbols.
@@ -12,7 +10,8 @@ const SYMBOLS_CHECKED: usize = 64;
 /// No key is shorter, in any form and however it is compressed.
 const SHORTEST_KEY: u32 = 32;
 
-/// The places that have a header and then a sound start of a block, each with its header's number.
+/// The places that have a header and then a sound start of a block, each with its header's number. There are
+/// eight sizes of window, at four levels each.
 pub fn starts(bytes: &[u8]) -> Vec<(usize, usize)> {
     let (mut starts, mut marks) = (Vec::new(), [0; TILE]);
     for first in (0..bytes.len()).step_by(TILE) {
@@ -35,7 +34,8 @@ fn is_header(method: u8, flags: u8) -> bool {
     (method & 0x8f == 8) & (flags & 0x20 == 0) & ((digits == 31) | (digits == 62))
 }
 
-fn may_be_deflate(bytes: &[u8]) -> bool {
+/// Whether these bytes are a sound start of a block.
+pub fn may_be_deflate(bytes: &[u8]) -> bool {
     let mut bits = Bits { bytes, at: 0 };
     let is_last = bits.take(1) == 1;
     match bits.take(2) {
@@ -150,7 +150,7 @@ mod tests {
             pack[lead..][..2].copy_from_slice(&header.next_multiple_of(31).to_be_bytes());
             kinds[usize::from(pack[lead + 2] >> 1 & 3)] += 1;
             assert!(
-                starts(&pack).into_iter().any(|(at, header)| at == lead && header < HEADERS),
+                starts(&pack).into_iter().any(|(at, header)| at == lead && header < 32),
                 "{round}"
             );
         }

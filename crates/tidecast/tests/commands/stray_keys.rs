@@ -48,6 +48,15 @@ fn a_key_that_tidecast_made_is_refused_under_any_name_and_in_any_form() {
         "base64 ci/admin.key >build/x",
         "(echo data; openssl base64 <fleet/archive.key | sed 's/^/  /; s/$/\r/'; echo end) >build/x",
         r"seq 9999 | cat - ci/admin.key | base64 | sed -z 's/\n/\\n/g' >build/x",
+        "base64 -w60 ci/admin.key >build/x",
+        "gzip <ci/admin.key | base64 | iconv -t UTF-16 | gzip >build/x",
+        "gzip <ci/admin.key | od -An -v -tx1 >build/x",
+        "od -Ax -v -tx1 fleet/archive.key >build/x",
+        "xz --format=lzma --lzma1=lc=0,lp=2 <ci/admin.key >build/x",
+        "(seq 999; xz --format=lzma --lzma1=lc=1,lp=3,pb=0,dict=4096 <ci/admin.key) >build/x",
+        // It is further into the inner stream than the search keeps of the outer one.
+        "(head -c 40M /dev/urandom; cat ci/admin.key ci/admin.key) | gzip -1 | gzip -1 >build/x",
+        "(head -c 40M /dev/urandom | gzip -1; cat ci/admin.key) | gzip -1 >build/x",
         "seq 999999 >first; tar czf build/x first ci",
         "python3 -m zipfile -c inner.zip ci; tar czf build/x inner.zip",
         "seq 9999 >first; tar cJf build/x first ci",
@@ -245,6 +254,34 @@ late = fixed.compress(text * 2 + open('fleet/admin.key', 'rb').read()) + fixed.f
 #[test]
 fn a_key_is_found_anywhere_in_a_file_of_bare_deflate() {
     assert_packs_are_refused(LATE_IN_FIXED_CODES, &["late"]);
+}
+
+#[test]
+fn a_key_is_found_in_a_zip_entry_that_is_itself_bare_deflate() {
+    let zipped = "import io, zipfile
+def zipped(method):
+    with zipfile.ZipFile(file := io.BytesIO(), 'w', method) as archive: archive.writestr('entry', late)
+    return file.getvalue()";
+    let packs = ["zipped(zipfile.ZIP_STORED)", "zipped(zipfile.ZIP_DEFLATED)"];
+    assert_packs_are_refused(&format!("{LATE_IN_FIXED_CODES}\n{zipped}"), &packs);
+}
+
+#[test]
+fn a_file_that_unpacks_to_too_much_is_refused() {
+    let (work, _up) = Workdir::with_fleet();
+    let zeros = zstd::encode_all(&vec![0; 16 << 20][..], 1).unwrap();
+    let write = |name: &str, frames| {
+        let twice = zstd::encode_all(&zeros.repeat(frames)[..], 1).unwrap();
+        std::fs::write(work.path(name), twice).unwrap();
+    };
+    // That is a terabyte.
+    write("bomb", 1 << 16);
+    work.refuse("publish --fleet fleet bomb --name bomb", "unpacks to too much");
+    build_with(&work, "true");
+    write("build/first", 40);
+    work.run("publish --fleet fleet build --name game-1");
+    write("build/second", 41);
+    work.refuse("publish --fleet fleet build --name game-2", "unpacks to too much");
 }
 
 /// A known issue. Nearly any bytes could start such a stream, so only a file's first is tried.

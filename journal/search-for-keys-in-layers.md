@@ -1,0 +1,55 @@
+# The search for keys decodes, and searches again
+
+## The problem
+
+`publish` refuses a build that holds one of the fleet's private keys by accident. In 0.7 the search had a case for each form: PEM between its dashes, base64 in lines of 64 or more, and 32 bytes of hex. Only base64 was searched again, and never by the unpacker. A tester found four ways past it in one hour, all written by everyday tools ([bug 2231](bugs/bug-2231-keys-in-usual-text-were-published.md)). A case for each would have left the next four.
+
+## The design
+
+Only two forms are keys: DER and JWK (`key_search/forms.rs`). All else is a *layer*, which gives bytes that go through the whole search again, up to eight deep (`stray_keys/layers.rs`). The layers of text are UTF-16, escapes, base64 and hex, and the others are the compressions. PEM is no longer a form, but base64 around DER.
+
+Since DER is found at any offset, a decoder of text need not know where a key starts or ends. It decodes from every alignment, and junk before or after does no harm. Only junk *between* a key's lines does.
+
+| Way to join lines | Verdict |
+|---|---|
+| The longest run of each line | Dropped. A short last line is often shorter than the `append` before it, and some files have no line breaks. |
+| Long runs that lie close together | Dropped. It loses the short last line of a key that another follows. |
+| Runs with equal gaps between them | Dropped. Numbered lines have unequal gaps, and irregular text would be decoded three times. |
+| **Two guesses: every run that has a letter or a number, and only the runs of the commonest width** | Chosen. The first reads quotes, `+` and comments. The second reads `append("…")` and the offsets of `od`. |
+
+## Bare keys
+
+Tidecast's own keys have a checksum, so any 32 bytes can be tested at no cost. A login service's key has none, and only an edge can say whether it is trusted, by a signature. A list of 100,000 hashes must not become 200,000 questions.
+
+| Option | Verdict |
+|---|---|
+| Fetch the trusted public keys, or short hashes of them | Dropped. A studio may not learn which keys a fleet trusts. |
+| Send all the signatures in one new call | Dropped. It is about 200 bytes and two signatures for every hash in a build, and edges of 0.7 lack the call. |
+| **Try 32 at most, those after a word such as `key` first, and none from a crowd of unlabelled ones** | Chosen. It is a guess, so the manual states it. A key in DER is always tried. |
+
+## Streams inside streams
+
+An inner stream used to be read only as far as the outer one's current MiB. Now a decoder's output is a window that inner decoders read ahead in. If one reads on for more than 16 MiB, the window slides, and the outer search skips what was forgotten: those bytes were a true stream, whose contents have been searched. To spill to a temporary file instead would have needed as much disk as the build unpacks to.
+
+## The bound
+
+A file may decode to 1,024 times its length, over all layers, and all the files of a publish to 1 GiB more. A publish that reaches that is refused, since the rest might hold a key. A floor for each file would have let a thousand small files take a thousand times as long. One sum for the whole build would have let a small file in a large game unpack to terabytes. The ratio is about the most that deflate gives, so an honest gzip of a blank disk image passes.
+
+## Time
+
+These are the seconds of a `publish` that is refused for a key at the file's end. Each is the range of three runs, taken in turn on two cores of a busy machine, with the development profile.
+
+| Input | 0.7 | Now | CPU in 0.7 | CPU now |
+|---|---|---|---|---|
+| 1 GB of random bytes | 0.53 to 0.61 | 0.44 to 0.55 | 0.94 to 1.07 | 0.82 to 0.88 |
+| 200 MB of shared libraries | 0.21 to 0.25 | 2.36 to 3.00 | 0.38 to 0.42 | 3.07 to 3.84 |
+| 28 MB of Rust and Python | 0.05 to 0.07 | 0.36 to 0.47 | 0.05 | 0.62 to 0.68 |
+| 13 MB of SHA-256 hashes | 0.32 to 0.35 | 0.37 to 0.40 | 0.31 to 0.33 | 0.35 to 0.38 |
+| 50 MB of base64 | 0.28 to 0.36 | 0.59 to 0.66 | 0.40 to 0.43 | 0.82 to 0.93 |
+| 29 MB of decimal numbers | 0.03 to 0.05 | 0.15 to 0.16 | 0.04 | 0.19 to 0.23 |
+
+The first version was much slower on real files: 4.2 s of CPU for the libraries, and 0.95 s for the source code. Random bytes hid that. In the libraries, tables of numbers passed for LZMA headers, so an unusual header must now be followed by bytes with few zeros. In the source code, the time went to splitting all text into words, so a pass with few branches now picks the stretches that could hold base64 or hex.
+
+## What no search can find
+
+A key under encryption looks like random bytes to anyone without the password, so there is no fix for that part of the older known issue. Deflate and LZMA with no header could start at any byte, and to try each took a minute for a GB ([bug 1461](bugs/bug-1461-search-for-keys-was-slow.md)). They are now tried at the start of every file, stream, decoded text and stored ZIP entry. Text is decoded a MiB at a time, so a longer compressed stream in base64 is opened only that far. That could be mended by a decoder of text that streams.
