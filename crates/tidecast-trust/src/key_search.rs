@@ -1,8 +1,10 @@
 //! Finds private keys in files that are about to be published, and tells Tidecast's from a game's own.
 
+mod decoded;
 mod digits;
 mod escapes;
 mod forms;
+mod stretches;
 mod text;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -17,7 +19,7 @@ use rustls::SignatureScheme::{ECDSA_NISTP256_SHA256, ED25519, RSA_PKCS1_SHA256};
 use rustls::pki_types::PrivateKeyDer;
 use tidecast_wire::token::PublicKey;
 
-use self::text::{Decoded, Standing};
+use self::decoded::{Decoded, Standing};
 use crate::{FleetDir, authority, key_mark};
 
 /// What a key signs to show which it is. It has spaces, so it is no token.

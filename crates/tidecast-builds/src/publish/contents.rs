@@ -4,7 +4,7 @@ use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 
-use super::scan::Listing;
+use super::listing::Listing;
 use crate::disk::{Folder, read_stream};
 use crate::error::{Error, Result, cant};
 use crate::manifest::{BuildId, Manifest, PIECE, Piece, hash_piece};

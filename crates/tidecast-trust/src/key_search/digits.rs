@@ -10,7 +10,8 @@ use std::ops::Range;
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD_NO_PAD;
 
-use super::text::{Decoded, Standing, Stretches, Tell};
+use super::decoded::{Decoded, Standing, Tell};
+use super::stretches::Stretches;
 
 /// Words with more than this between them are in different passages.
 const WIDEST_GAP: usize = 128;

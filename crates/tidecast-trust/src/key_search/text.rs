@@ -3,42 +3,19 @@
 //! Nothing here knows what a key looks like. What is decoded is searched again, so the layers may come in any order,
 //! and a wrong guess costs only time.
 
-use std::ops::Range;
-
 use memchr::memmem::find_iter;
 
+use super::decoded::{Decoded, Tell};
 use super::digits::{self, Alphabet};
-use super::{KeySearch, escapes};
+use super::escapes;
+use super::stretches::Stretches;
 
 /// Bytes are judged so many at a time, which the compiler does with a few vector instructions.
 const BLOCK: usize = 16;
+/// No key or certificate in PEM is longer.
+const LONGEST_PEM: usize = 16 << 10;
 /// A stretch of text takes in so many bytes on each side, and so reaches over what a pack puts between its strings.
 const MARGIN: usize = 4 * BLOCK;
-
-pub(super) enum Decoded<'a> {
-    Bytes(&'a [u8]),
-    /// Bytes that have the length of a key, but nothing to tell them from a hash.
-    Bare {
-        secret: [u8; 32],
-        standing: Standing,
-    },
-}
-
-/// How likely bare bytes are to be a key. The likeliest comes first.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Standing {
-    /// They follow a word such as `key`.
-    Labelled,
-    Alone,
-    /// They touch other digits.
-    Embedded,
-}
-
-pub(super) type Tell<'a> = &'a mut dyn FnMut(Decoded);
-
-/// Where the stretches of one kind of text lie, in order.
-#[derive(Default)]
-pub(super) struct Stretches(pub Vec<Range<usize>>);
 
 pub(super) fn decode(bytes: &[u8], tell: Tell) {
     let [mut narrow, mut little_endian, mut big_endian] = <[Stretches; 3]>::default();
@@ -75,7 +52,7 @@ pub(super) fn decode(bytes: &[u8], tell: Tell) {
 /// PEM says where its base64 is, so its lines may be of any width, and lie anywhere.
 fn in_armour(bytes: &[u8], tell: Tell) {
     for start in find_iter(bytes, "-----BEGIN ") {
-        let block = &bytes[start..bytes.len().min(start + KeySearch::LONGEST)];
+        let block = &bytes[start..bytes.len().min(start + LONGEST_PEM)];
         let mut dashes = find_iter(block, "-----").skip(1);
         if let Some((open, close)) = dashes.next().zip(dashes.next()) {
             digits::decode_all(&block[open..close], Alphabet::Base64, tell);
@@ -85,15 +62,4 @@ fn in_armour(bytes: &[u8], tell: Tell) {
 
 fn is_text(byte: u8) -> bool {
     (b' '..=b'~').contains(&byte) | (b'\t'..=b'\r').contains(&byte)
-}
-
-impl Stretches {
-    /// Adds a part of `all` that comes after the others, with a margin on each side.
-    pub fn add(&mut self, part: Range<usize>, margin: usize, all: &[u8]) {
-        let new = part.start.saturating_sub(margin)..all.len().min(part.end + margin);
-        match self.0.last_mut() {
-            Some(last) if last.end >= new.start => last.end = new.end,
-            _ => self.0.push(new),
-        }
-    }
 }
