@@ -11,7 +11,7 @@ use tokio::runtime::{Builder, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::console::LaunchSetup;
-use crate::edges::{self, EdgeSetup, Edges, if_present};
+use crate::edges::{self, Cores, EdgeSetup, Edges, if_present};
 use crate::error::{At, Error, cannot};
 use crate::exchange::Exchange;
 use crate::fabric::{self, FabricNode, NodeSetup};
@@ -135,7 +135,7 @@ pub fn run(
     let peers = (0..scenario.fleet.edges)
         .map(|edge| hosts.peer_address(fabric.host_of_edge(edge.into()), edge));
     let fleet = bundle::unpack(&bundle, &scratch.path().join(FLEET), &scenario, peers)?;
-    let record =
+    let mut record =
         Record::new(&scenario, options.unicast_only, hosts.me as u32, hosts.count() as u32);
     let agreed = postcard::to_stdvec(&(&record.run, &fabric.placement));
     let digest = *blake3::hash(&agreed.map_err(cannot("describe the run"))?).as_bytes();
@@ -157,6 +157,8 @@ pub fn run(
         sources = precoded.iter().map(|copy| Source::Held(copy.layout.stored())).collect();
     }
 
+    let cores = Cores::set_aside(&scenario, &own_edges).to("set cores aside for confined edges")?;
+    record.confined_edges_shared_cores = cores.are_shared();
     let setup = NodeSetup {
         run: record.run.clone(),
         precoded: precoded.clone(),
@@ -172,6 +174,7 @@ pub fn run(
         fleet: &fleet,
         fabric: &fabric,
         own: &own_edges,
+        cores: &cores,
         has_consoles: (0..population.consoles.len()).any(|it| fabric.host_of_line(it) == hosts.me),
         shared_objects: shared_objects.as_deref(),
         logs: &logs,

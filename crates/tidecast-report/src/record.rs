@@ -18,7 +18,7 @@ use crate::checker::Findings;
 use crate::scenario::{LinkCopy, Scenario};
 
 const MAGIC: &[u8] = b"tidecast record\n";
-const VERSION: u8 = 7;
+const VERSION: u8 = 8;
 const MAX_UNPACKED_BYTES: usize = 1 << 30;
 
 /// [`Record::peak_stolen`] is a mean over this long.
@@ -49,6 +49,8 @@ pub struct Record {
     pub peak_load: f64,
     /// The share that a hypervisor took, in its worst [`STEAL_WINDOW`].
     pub peak_stolen: f64,
+    /// Whether it had too few cores to give the edges that it confined their own.
+    pub confined_edges_shared_cores: bool,
     /// The events that it played, or played its part of.
     pub events: Vec<EventRecord>,
     /// Its links. Hosts' counts are added, so each byte must be counted by one host only.
@@ -222,6 +224,7 @@ impl Record {
             edge_unicast_bytes: 0,
             peak_load: 0.0,
             peak_stolen: 0.0,
+            confined_edges_shared_cores: false,
             events: Vec::new(),
             links: Vec::new(),
             channels: Vec::new(),

@@ -25,6 +25,7 @@ use crate::error::{At, Error, cannot};
 use crate::log::Log;
 use crate::usage::{self, Memory};
 use archive::Archive;
+pub(crate) use confine::Cores;
 pub(crate) use disk::if_present;
 use relay::Relay;
 
@@ -37,6 +38,7 @@ pub(crate) struct EdgeSetup<'a> {
     pub fleet: &'a FleetDir,
     pub fabric: &'a Fabric,
     pub own: &'a [u16],
+    pub cores: &'a Cores,
     /// Whether this host runs consoles too. Its edges then have threads for only half its cores.
     pub has_consoles: bool,
     pub shared_objects: Option<&'a Path>,
@@ -49,6 +51,7 @@ pub(crate) struct EdgeSetup<'a> {
 pub(crate) struct Edges {
     own: BTreeMap<u16, Edge>,
     archive: Option<Archive>,
+    cores: Cores,
     /// Events on any of the fleet's edges, oldest first.
     in_force: Vec<InForce>,
     seed: u64,
@@ -99,7 +102,8 @@ impl Edges {
             Ok((id, edge))
         };
         let own = setup.own.iter().map(start).collect::<Result<_, Error>>()?;
-        Ok(Self { own, archive, in_force: Vec::new(), seed: setup.scenario.seed })
+        let (cores, seed) = (setup.cores.clone(), setup.scenario.seed);
+        Ok(Self { own, archive, cores, in_force: Vec::new(), seed })
     }
 
     /// Keeps each disk as it is now, for an edge that is to come back with an old one.
@@ -171,8 +175,7 @@ impl Edges {
             let was_confined = std::mem::replace(&mut edge.is_confined, cores.is_some());
             if let Some(process) = edge.process.as_ref().filter(|_| was_confined || cores.is_some())
             {
-                confine::confine(process.pid(), cores.unwrap_or(usize::MAX))
-                    .to("confine an edge")?;
+                self.cores.confine(process.pid(), cores).to("confine an edge")?;
             }
             let paused = on(id).any(|event| event.action == Action::Pause);
             edge.signal(if paused { Signal::STOP } else { Signal::CONT });

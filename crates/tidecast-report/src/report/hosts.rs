@@ -29,6 +29,7 @@ pub(super) struct Host {
     pub consoles: Vec<u32>,
     pub peak_load: f64,
     pub peak_stolen: f64,
+    pub confined_edges_shared_cores: bool,
     pub all: Drops,
     pub whole_consoles: Drops,
     pub worst_lag: Duration,
@@ -87,6 +88,17 @@ impl Hosts {
 
     pub fn busy(&self) -> BTreeSet<u32> {
         self.0.iter().filter(|host| host.peak_load > BUSY).map(|host| host.number).collect()
+    }
+
+    /// How the hosts made the run harder than its scenario, in ways that excuse no broken promise.
+    pub fn caveats(&self) -> Vec<String> {
+        let caveat = |Host { number, .. }: &Host| {
+            format!(
+                "Confined edges shared their cores with the lab on host {number}, \
+                 which had too few to give them their own."
+            )
+        };
+        self.0.iter().filter(|host| host.confined_edges_shared_cores).map(caveat).collect()
     }
 
     /// How the fabric failed on the hosts that count.

@@ -121,6 +121,7 @@ impl Merged {
             consoles: consoles.iter().map(|it| it.console).collect(),
             peak_load: record.peak_load,
             peak_stolen: record.peak_stolen,
+            confined_edges_shared_cores: record.confined_edges_shared_cores,
             all: Drops { packets: record.fabric_packets, dropped: record.unplanned_drops },
             worst_lag: record.worst_lag,
         });

@@ -87,6 +87,7 @@ impl Report {
         let (mut remarks, hosts) = (self.about_kinds(), &self.merged.machines);
         let (busy, starved, aside) =
             (hosts.busy(), hosts.starved_past_limit(), &self.figures.set_aside);
+        remarks.extend(self.verdict.caveats.iter().map(|caveat| ("caveat", caveat.clone())));
         if !busy.is_empty() {
             remarks
                 .push(("hosts", format!("{busy:?} had no CPU to spare, which excuses nothing.")));

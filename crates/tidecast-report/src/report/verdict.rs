@@ -83,6 +83,8 @@ pub struct Verdict {
     pub exit_code: u8,
     /// Why the run is void, if it is.
     pub void: Vec<String>,
+    /// How the run was harder than its scenario. These change no exit code.
+    pub caveats: Vec<String>,
     /// The promises.
     pub promises: Vec<Check>,
     /// That every console ended well, then the scenario's `[expect]`.
@@ -146,7 +148,7 @@ impl Verdict {
         } else {
             0
         };
-        Self { exit_code, void, promises, expectations }
+        Self { exit_code, void, caveats: merged.machines.caveats(), promises, expectations }
     }
 
     /// The exit code in words.

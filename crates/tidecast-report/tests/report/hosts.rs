@@ -82,3 +82,15 @@ fn too_many_starved_hosts_void_only_a_run_whose_breach_they_could_have_caused() 
     assert_eq!(exit_code(|host| host.consoles[0].wrong_bytes = 1), 1);
     assert_eq!(exit_code(|_| {}), 0);
 }
+
+#[test]
+fn the_verdict_names_a_host_whose_confined_edges_shared_their_cores_and_excuses_nothing() {
+    let report = on_hosts(|hosts| hosts[0].confined_edges_shared_cores = true);
+    assert_eq!((report.exit_code(), report.verdict.caveats.len()), (0, 1));
+    assert!(report.to_string().contains("shared their cores with the lab on host 0"), "{report}");
+    let report = on_hosts(|hosts| {
+        hosts[0].confined_edges_shared_cores = true;
+        stall(&mut hosts[2]);
+    });
+    assert_eq!(report.exit_code(), 1);
+}
