@@ -63,6 +63,17 @@ struct Question {
     lacked: Option<Time>,
     /// Whether one has ever said so.
     is_lacked: bool,
+    trial: Option<Trial>,
+}
+
+/// A client's new token, which a running download shows by its key pass. That needs no place at an edge.
+#[derive(Clone)]
+struct Trial {
+    /// What takes the verdict.
+    tokens: Tokens,
+    /// An access that the token would renew.
+    earlier: Access,
+    began: Time,
 }
 
 impl Names {
@@ -226,12 +237,27 @@ impl Names {
         }
         if let Some(question) = questions.get_mut(access) {
             (question.needed, question.is_urgent) = (now, question.is_urgent || is_urgent);
+            self.follow_trial(access, question);
         } else if is_urgent || questions.len() < MAX_QUESTIONS {
             let question = Question { queued: now, needed: now, is_urgent, ..Question::default() };
             questions.insert(access.clone(), question);
             self.start_next(&mut questions);
         }
         standing
+    }
+
+    /// Puts a question's token on trial once it is held up, by the fleet or by other questions. One that has its
+    /// verdict needs no connection, and so need not wait for room.
+    fn follow_trial(self: &Arc<Self>, access: &Access, question: &mut Question) {
+        if question.trial.is_none() && (!question.is_running || question.hindrance.is_some()) {
+            let trial = lock(&self.fleet.tokens).put_on_trial(access);
+            question.trial = trial.map(|(tokens, earlier)| Trial { tokens, earlier, began: now() });
+        }
+        let is_accepted = |trial: &Trial| self.verdict_of(access, trial).is_some();
+        if !question.is_running && question.trial.as_ref().is_some_and(is_accepted) {
+            question.is_running = true;
+            tokio::spawn(self.clone().ask(access.clone(), question.queued));
+        }
     }
 
     /// Puts the next question, if there is room.
@@ -303,6 +329,9 @@ impl Names {
 
     /// `None` if it was given up.
     async fn look_up(self: &Arc<Self>, access: &Access) -> Option<Result<Layout, Problem>> {
+        if let Some(layout) = self.answer_by_trial(access) {
+            return Some(Ok(layout));
+        }
         let is_crowded = lock(&self.questions).values().any(|it| !it.is_running);
         let first = lock(&self.first_edge).choose(is_crowded);
         let download = self.fleet.download(access, true).on_one_thread().dialling_first(first);
@@ -314,17 +343,13 @@ impl Names {
         if let Err(failed) = thread::Builder::new().name("question".into()).spawn(run) {
             return Some(Err(Problem::Local(failed.to_string())));
         }
-        let mut trial = None;
         loop {
             if let Ok(outcome) = timeout(TICK, &mut outcome).await {
                 return outcome.ok()?;
             }
             let (may_go_on, hindrance) =
                 self.question(access, |it| (it.may_go_on(now()), it.hindrance.clone()))?;
-            if trial.is_none() && hindrance.is_some() {
-                trial = lock(&self.fleet.tokens).put_on_trial(access);
-            }
-            if let Some(layout) = trial.as_ref().and_then(|trial| self.verdict_of(access, trial)) {
+            if let Some(layout) = self.answer_by_trial(access) {
                 control.cancel();
                 return Some(Ok(layout));
             }
@@ -342,10 +367,18 @@ impl Names {
         }
     }
 
-    /// The object, once an edge has accepted an access's token by the key pass of an `earlier` one's download.
-    fn verdict_of(&self, access: &Access, (trial, earlier): &(Tokens, Access)) -> Option<Layout> {
-        let layout = lock(&self.answers).last_layout(earlier)?;
-        lock(&self.fleet.tokens).of(now(), access).tokens.adopt_verdict(trial).then_some(layout)
+    /// The object, if the question's trial has answered it. That answer is no fresher than the trial's start.
+    fn answer_by_trial(&self, access: &Access) -> Option<Layout> {
+        let trial = self.question(access, |question| question.trial.clone())??;
+        let layout = self.verdict_of(access, &trial)?;
+        self.question(access, |question| question.asked = trial.began).and(Some(layout))
+    }
+
+    /// The object, once an edge has accepted the token on trial.
+    fn verdict_of(&self, access: &Access, trial: &Trial) -> Option<Layout> {
+        let layout = lock(&self.answers).last_layout(&trial.earlier)?;
+        let mut all = lock(&self.fleet.tokens);
+        all.of(now(), access).tokens.adopt_verdict(&trial.tokens).then_some(layout)
     }
 
     fn run(

@@ -125,19 +125,18 @@ impl TitleTokens {
         of_title.filter_map(|(access, held)| Some((access.holder, held.bearer.as_ref()?)))
     }
 
-    /// Has the download of an access that a client's new token would renew show it by its key pass. Returns
-    /// what takes the verdict, and that access.
+    /// Has the downloads of the accesses that a client's new token would renew show it by their key passes. Returns
+    /// what takes the verdict, and the oldest of those accesses.
     pub fn put_on_trial(&self, access: &Access) -> Option<(Tokens, Access)> {
         let held = self.by_access.get(access)?;
         let (token, bearer) = held.unjudged.as_ref().zip(held.bearer.as_ref())?;
         let earlier = self.clients_of(&access.name).filter(|(_, other)| bearer.renews(other));
         let earlier = earlier.map(|(holder, _)| Access { holder, ..access.clone() });
-        // The oldest is the one whose download may be running.
-        let earlier =
-            earlier.filter(|it| self.by_access[it].was_accepted).min_by_key(|it| it.holder)?;
+        let earlier = Vec::from_iter(earlier.filter(|it| self.by_access[it].was_accepted));
+        // Requests that came together may have started a download under any of them.
         let trial = Tokens::new(token);
-        self.by_access[&earlier].tokens.put_on_trial(&trial);
-        Some((trial, earlier))
+        earlier.iter().for_each(|it| self.by_access[it].tokens.put_on_trial(&trial));
+        Some((trial, earlier.into_iter().min_by_key(|it| it.holder)?))
     }
 
     /// An edge has accepted an access's token. A client's then renews its holder's others for

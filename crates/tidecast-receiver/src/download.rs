@@ -30,7 +30,7 @@ pub use self::hashes::HashUse;
 pub(crate) use self::key_pass::{Answer, Heard, Lacks};
 pub use self::last_report::LAST_REPORT_PATIENCE;
 use self::last_report::LastReport;
-use crate::blocks::Holdings;
+use crate::blocks::{Holdings, Source};
 use crate::edge_fault::{EdgeFault, check_channel_status};
 use crate::event::{Event, Progress, TimeSpent, Wait};
 use crate::home::Home;
@@ -395,6 +395,13 @@ impl DownloadState {
                 check_channel_status(&status, offer.plan.channels.len())?;
                 offer.channel_status = status;
             }
+            (Message::Block { block, offset, bytes }, Some(transfer)) => {
+                transfer.hear_block(now, (Source::Edge, block, offset), bytes, outbox)?
+            }
+            (Message::Hashes { first, bytes }, Some(transfer)) => {
+                transfer.hear_hashes(first, bytes, outbox)?;
+                transfer.fetches.note_hashes_from_own_edge(now);
+            }
             (message, Some(transfer)) => {
                 return dispatch(now, message, transfer, &mut self.announce, outbox);
             }
@@ -441,7 +448,7 @@ impl DownloadState {
             || self.stall.edge_is_mute(now, waited) && !is_arriving(PATIENCE)
     }
 
-    /// When the last piece came of a block or a hash list that is not yet whole.
+    /// When its edge or its relay last sent a piece of a block or a hash list that is not yet whole.
     pub(crate) fn last_piece(&self) -> Option<Time> {
         self.transfer.as_ref().and_then(|it| it.fetches.last_piece())
     }

@@ -67,6 +67,30 @@ pub struct Terms {
     /// A branch that must still have the title, if its token does not allow that by itself.
     #[n(6)]
     pub branch: Option<Name>,
+    /// More of its token's branches, of which any will do in that one's place.
+    #[n(7)]
+    pub other_branches: Option<Vec<Name>>,
+}
+
+impl Terms {
+    /// Names the first of these branches, and as many more as fit in the room of one longest name.
+    pub fn covered_by(self, branches: impl IntoIterator<Item = Name>) -> Self {
+        let (mut branches, bytes_of) =
+            (branches.into_iter(), |name: &Name| name.as_str().len() + 2);
+        let branch = branches.next();
+        let mut bytes = branch.as_ref().map_or(0, bytes_of);
+        let others = Vec::from_iter(branches.take_while(|other| {
+            bytes += bytes_of(other);
+            bytes <= Name::MAX_BYTES
+        }));
+        Self { branch, other_branches: Some(others).filter(|it| !it.is_empty()), ..self }
+    }
+
+    /// The branches of which one must still have the title, unless its token allows that by itself.
+    pub fn branches(&self) -> Option<Vec<Name>> {
+        let others = self.other_branches.iter().flatten().cloned();
+        Some([self.branch.clone()?].into_iter().chain(others).collect())
+    }
 }
 
 /// What tells a title from any other that has had its name.

@@ -22,11 +22,12 @@ use tidecast_net::{Datagram, Socket, SocketCounters, Transport, Waker, now};
 use tidecast_quic::Availability;
 use tidecast_sender::shard_of;
 use tidecast_wire::https::{TUNNEL, put_datagram, take_datagram};
+use tidecast_wire::key_pass;
 use tidecast_wire::time::Time;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::sync::mpsc;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 use tokio_rustls::server::TlsStream;
 
 use super::send_queue::{FIRST_WINDOW, SendQueue, TcpCounters};
@@ -40,7 +41,7 @@ const READ_BYTES: usize = 2048;
 /// Tunnels that may be open beyond the limit on consoles, so that a shard can tell those that it is
 /// full. As many again may be open past the limits on TCP, and are told so here.
 pub(crate) const MARGIN: u64 = 256;
-/// The seconds that such a console is told to wait, and how long it has to read that.
+/// The seconds that such a console is told to wait, and how long it has to read that and to show its key pass.
 const REFUSAL: (Range<u64>, Duration) = (3..9, Duration::from_secs(2));
 
 type Arrival = (Time, SocketAddr, Vec<u8>);
@@ -105,18 +106,6 @@ impl Tunnels {
         let socket = parts.io.inner().as_raw_fd();
         let (reader, mut writer) = tokio::io::split(parts.io.into_inner());
         let mut reader = AsyncReadExt::chain(&parts.read_buf[..], reader);
-        if peer.is_refused {
-            let (mut bytes, wait) =
-                (Vec::new(), Duration::from_secs(rand::random_range(REFUSAL.0)));
-            put_datagram(&mut bytes, &Availability::Full(wait).to_answer());
-            // Closing with bytes unread would reset the connection, and might lose the answer.
-            let refuse = async {
-                writer.write_all(&bytes).await?;
-                writer.flush().await?;
-                tokio::io::copy(&mut reader, &mut tokio::io::sink()).await
-            };
-            return drop(timeout(REFUSAL.1, refuse).await);
-        }
         let number = self.opened.fetch_add(1, Relaxed).max(1);
         let ip = match peer.address.ip() {
             IpAddr::V4(ip) => ip.to_ipv6_mapped(),
@@ -124,6 +113,11 @@ impl Tunnels {
         };
         let address = SocketAddrV6::new(ip, peer.address.port(), number, 0).into();
         let (outlet, mut batches) = mpsc::channel(WAITING.1);
+        if peer.is_refused {
+            let (mut full, wait) = (Vec::new(), Duration::from_secs(rand::random_range(REFUSAL.0)));
+            put_datagram(&mut full, &Availability::Full(wait).to_answer());
+            outlet.try_send(full).expect("the channel is new");
+        }
         let window = Arc::new(AtomicU64::new(FIRST_WINDOW));
         lock(&self.outlets).insert(address, Outlet { batches: outlet, window: window.clone() });
 
@@ -132,6 +126,9 @@ impl Tunnels {
             while let Ok(Ok(1..)) = timeout(IDLE, reader.read_buf(&mut bytes)).await {
                 let mut rest = &bytes[..];
                 while let Some(datagram) = take_datagram(&mut rest) {
+                    if peer.is_refused && !key_pass::is_request(datagram) {
+                        continue;
+                    }
                     // A connection may have begun by UDP, or in another tunnel.
                     let shard = shard_of(datagram, self.shards.len());
                     let (queue, waker) =
@@ -155,7 +152,11 @@ impl Tunnels {
                 window.store(queue.window(now(), TcpCounters::of(socket)), Relaxed);
             }
         };
-        tokio::select! { () = up => {}, () = down => {} }
+        tokio::select! {
+            () = up => {},
+            () = down => {},
+            () = sleep(REFUSAL.1), if peer.is_refused => {},
+        }
         lock(&self.outlets).remove(&address);
     }
 }

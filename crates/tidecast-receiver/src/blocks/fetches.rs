@@ -98,7 +98,7 @@ impl Fetches {
         self.on_order.contains(&block)
     }
 
-    /// When the last piece came, if that left its block or the hash list unfinished.
+    /// When the last piece came on a connection, if that left its block or the hash list unfinished.
     pub fn last_piece(&self) -> Option<Time> {
         self.last_piece
     }
@@ -239,7 +239,7 @@ impl Fetches {
         let Hashes::Partial(bytes, is_asked @ false) = &mut self.hashes else { return None };
         *is_asked = true;
         if self.hash_bytes == 0 {
-            return self.hear_hashes(Time::default(), 0, &[]).ok().flatten();
+            return self.hear_hashes(0, &[]).ok().flatten();
         }
         let from = (bytes.len() / size_of::<Node>()) as u32;
         outbox.send(match self.detail {
@@ -310,7 +310,6 @@ impl Fetches {
     /// Takes in a piece of the hash list, and returns the list if that ends it.
     pub fn hear_hashes(
         &mut self,
-        now: Time,
         first: u32,
         piece: &[u8],
     ) -> Result<Option<Arc<HashList>>, EdgeFault> {
@@ -319,9 +318,7 @@ impl Fetches {
         let known = bytes.len().checked_sub(first as usize * size_of::<Node>());
         let known = known.ok_or(EdgeFault("sent the hash list out of order"))?;
         bytes.extend_from_slice(piece.get(known..).unwrap_or_default());
-        let is_partial = bytes.len() < self.hash_bytes;
-        self.last_piece = is_partial.then_some(now);
-        if is_partial {
+        if bytes.len() < self.hash_bytes {
             return Ok(None);
         }
         let nodes = std::mem::take(bytes).as_chunks().0.to_vec();
@@ -329,6 +326,11 @@ impl Fetches {
             .map_err(|_| EdgeFault("sent a hash list that is not the object's"))?;
         self.hashes = Hashes::Whole;
         Ok(Some(Arc::new(list)))
+    }
+
+    /// That piece came on its connection. One that a pass brings says nothing of the console's own edge.
+    pub fn note_hashes_from_own_edge(&mut self, now: Time) {
+        self.last_piece = (!self.has_hashes()).then_some(now);
     }
 
     pub fn recycle(&mut self, block: ProvenBlock) {

@@ -7,6 +7,7 @@
 //! many edges there are, and ever less often while edges that can serve turn its pass down.
 
 mod lane;
+mod tunnel;
 
 use std::collections::VecDeque;
 use std::net::SocketAddr;
@@ -197,6 +198,7 @@ impl PassHolder {
         (self.turned_down, self.heard_until) = (0, now + HEARD);
         let is_visit = !matches!(asked.errand, Errand::Hashes(..) | Errand::Token(_));
         self.lane_of(&asked.errand).answered(edge);
+        self.note_answer_in_tunnel(edge);
         if is_visit {
             let before = self.host.replace((edge, now)).map(|(host, _)| host);
             self.left.retain(|left| *left != edge);
@@ -213,6 +215,8 @@ impl PassHolder {
     pub fn hear_probe_answer(&mut self, now: Time, from: SocketAddr, ends_outage: bool) {
         (self.round.live, self.heard_until) = (Some(from), now + HEARD);
         self.turned_down += u32::from(self.visits.note_probe_answer(from));
+        self.hashes.note_probe_answer(from);
+        self.tokens.note_probe_answer(from);
         if ends_outage && now < self.keys_end {
             // The crowd has just sent its probes. Half of the time is kept for more tries.
             let left = self.keys_end - LAST_LEAD - now;
@@ -265,10 +269,11 @@ impl PassHolder {
         let is_lost = own_edge == OwnEdge::IsLost;
         self.lost_since = is_lost.then(|| self.lost_since.unwrap_or(now));
         let Some(token) = self.held.as_ref().map(|held| held.token) else {
-            self.host = None;
+            (self.host, self.round.tunnel) = (None, None);
             return Vec::new();
         };
         let Some(lacks) = download.lacks(now) else { return Vec::new() };
+        self.review_tunnel(now, line_delay);
         self.round.is_ipv6 = lacks.is_ipv6;
         self.has_news = is_lost && self.has_host() && (self.has_news || download.has_news(now));
         if lacks.has_data {

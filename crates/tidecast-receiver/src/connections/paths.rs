@@ -16,7 +16,13 @@ impl Connections {
             return Vec::new();
         }
         let Some(edge) = self.settled_edge() else {
-            return self.dialer.edges_to_tunnel_to(now, doubts_udp);
+            let mut edges = self.dialer.edges_to_tunnel_to(now, doubts_udp);
+            // Its keys and tickets can't wait for its turn in the queue.
+            if edges.is_empty() && doubts_udp {
+                edges
+                    .extend(self.dialer.edges().filter(|it| self.pass_holder.needs_tunnel_to(*it)));
+            }
+            return edges;
         };
         Vec::from_iter(self.home_edge(now).filter(|home| doubts_udp && *home != edge))
     }
@@ -26,9 +32,10 @@ impl Connections {
         self.edge().filter(|_| self.dialer.need().is_none())
     }
 
-    /// Whether it has a connection to this edge, or is making one.
+    /// Whether it has a connection to this edge, is making one, or shows its pass there through a tunnel.
     pub fn uses(&self, edge: SocketAddr) -> bool {
         self.edge() == Some(edge)
+            || self.pass_holder.tunnel() == Some(edge)
             || self.attempts.iter().any(|attempt| attempt.connection.remote_address() == edge)
     }
 
@@ -41,6 +48,7 @@ impl Connections {
     /// handshake can't change its way, so it begins again.
     pub fn redial(&mut self, now: Time, edge: SocketAddr) {
         self.give_up_handshakes(now, edge);
+        self.pass_holder.tunnelled(edge);
         let is_own = self.edge() == Some(edge);
         if is_own {
             self.changed_path(now);
@@ -68,6 +76,7 @@ impl Connections {
     /// The tunnel to an edge has ended.
     pub fn lose(&mut self, now: Time, edge: SocketAddr) {
         self.give_up_handshakes(now, edge);
+        self.pass_holder.lose_tunnel(edge);
         if let Some(current) = &mut self.current {
             current.has_lost_tunnel |= current.connection.remote_address() == edge;
         }

@@ -1,4 +1,6 @@
-//! Passes each of an edge's messages about blocks and channels to the part of the transfer that needs it.
+//! Passes an edge's messages to the parts of the transfer that need them.
+//!
+//! They may have come in answer to a pass, so nothing here may take them for a sign that the console's own edge lives.
 
 use std::time::Duration;
 
@@ -8,7 +10,6 @@ use tidecast_wire::message::{Message, Notice, ToConsole};
 use tidecast_wire::relay::RelayNotice;
 use tidecast_wire::time::Time;
 
-use crate::blocks::Source;
 use crate::edge_fault::{EdgeFault, check_channel_status};
 use crate::event::Event;
 use crate::outbox::Outbox;
@@ -27,12 +28,7 @@ pub(super) fn dispatch(
     outbox: &mut Outbox,
 ) -> Result<(), EdgeFault> {
     match message {
-        Message::Block { block, offset, bytes } => {
-            transfer.hear_block(now, (Source::Edge, block, offset), bytes, outbox)?;
-        }
-        Message::Hashes { first, bytes } => {
-            transfer.hear_hashes(now, first, bytes, outbox)?;
-        }
+        Message::Hashes { first, bytes } => transfer.hear_hashes(first, bytes, outbox)?,
         Message::Own(Notice::Relay(RelayNotice::Named(relays))) => {
             transfer.fetches.sources.name(now, relays);
             transfer.hurry();

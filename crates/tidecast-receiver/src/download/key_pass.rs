@@ -10,8 +10,8 @@ use tidecast_wire::message::{
 };
 use tidecast_wire::time::{FleetTime, Time};
 
-use super::DownloadState;
 use super::dispatch::dispatch;
+use super::{DownloadState, HashUse};
 use crate::outbox::{Command, Outbox};
 use crate::transfer::Transfer;
 
@@ -27,7 +27,7 @@ pub(crate) struct Lacks {
     pub keys: Option<(u64, Time)>,
     /// When it asked for tickets, if it has had none since.
     pub tickets_since: Option<Time>,
-    /// The first span whose hash it lacks, if it has rows to prove and only its pass to get that with.
+    /// The first span whose hash it lacks, if it has a use for that and only its pass to get it with.
     pub hashes_from: Option<(u32, Detail)>,
     /// If it is complete, until when it tries to get itself counted.
     pub count_by: Option<Time>,
@@ -61,7 +61,8 @@ impl DownloadState {
             return Some(Lacks { count_by: Some(self.last_report.as_ref()?.until), ..lacks });
         }
         let channel = membership.granted();
-        let needs_hashes = self.has_only_pass && ledger.has_rows() && self.cap_bps != Some(0);
+        let has_use = ledger.has_rows() || self.hash_use == HashUse::Search;
+        let needs_hashes = self.has_only_pass && has_use && self.cap_bps != Some(0);
         Some(Lacks {
             has_data: self.has_data(now),
             is_jammed: breaker.is_open(),

@@ -65,9 +65,10 @@ impl DownloadState {
         }));
         transfer.membership.keyring.anchor(now, offer.now);
         transfer.take_status(offer.channel_status);
+        // This goes before the join, which an edge that is out of CPU refuses to a newcomer.
+        self.reporter.tell_of_earlier_edges(0, &mut self.outbox);
         transfer.membership.reconnected(now, &mut self.outbox);
         transfer.fetches.sources.repeat_question();
-        self.reporter.tell_of_earlier_edges(0, &mut self.outbox);
         self.reporter.start(now);
         self.stall.start(now);
     }

@@ -15,6 +15,10 @@ impl DownloadState {
         if reason == Refusal::Busy && self.is_told_to_wait(now) {
             return;
         }
+        // The time that this refusal names replaces the release's, and must outlast the connection.
+        if !reason.keeps_connection() {
+            self.end_release_wait(now);
+        }
         let renewal = self.token.refused(now, reason, self.transfer.is_some());
         let named = renewal.or((!reason.is_final()).then_some(retry_after));
         // An edge sends some refusals unasked, and they are no news to a console that is getting blocks.

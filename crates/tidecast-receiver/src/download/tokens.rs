@@ -36,8 +36,7 @@ impl DownloadState {
     }
 
     pub(super) fn follow_token(&mut self, now: Time) {
-        if self.token.run(now, self.connection.is_some() && !self.is_suspended(), &mut self.outbox)
-        {
+        if self.token.run(now, self.connection.is_some(), &mut self.outbox) {
             self.stall.refused(now, Duration::ZERO);
         }
         if let Some(reason) = self.token.given_up(now) {

@@ -1,7 +1,7 @@
 //! Carries a console's datagrams to its edge over HTTPS, while UDP does not.
 //!
 //! Datagrams go by UDP until a tunnel to their edge has been accepted. A tunnel takes a place at its
-//! edge, so it is kept only while it carries a connection or is about to. Meanwhile UDP is tested,
+//! edge, so it is kept only while it carries a connection or a key pass, or is about to. Meanwhile UDP is tested,
 //! and the tunnel stays open until a full-sized packet of the connection has come that way.
 
 use std::net::SocketAddr;

@@ -71,13 +71,12 @@ impl Transfer {
 
     pub fn hear_hashes(
         &mut self,
-        now: Time,
         first: u32,
         piece: &[u8],
         outbox: &mut Outbox,
     ) -> Result<(), EdgeFault> {
         self.account.hash_bytes += piece.len() as u64;
-        if let Some(list) = self.fetches.hear_hashes(now, first, piece)? {
+        if let Some(list) = self.fetches.hear_hashes(first, piece)? {
             outbox.push(Output::Hashes(list));
             self.hurry();
         }

@@ -110,7 +110,7 @@ impl Identity {
             }
             time.judge(|now| claims.check_time(now))?;
             catalogue.check_entitled(&claims, &name, time.earliest)?;
-            cover = catalogue.needed_branches(&claims, &name, time.earliest).map(Arc::new);
+            cover = catalogue.needed_branches(&claims, &name).map(Arc::new);
             (claims.console, Voucher::TokenKey(claims.key, catalogue.token_keys.clone()), expires)
         };
         let (branch, is_warned, renewals) = Default::default();
@@ -152,7 +152,7 @@ impl Identity {
             console,
             name,
             branch,
-            cover: terms.branch.clone().map(|it| vec![it].into()),
+            cover: terms.branches().map(Arc::new),
             max_channels: terms.max_channels,
             knows_runs: true,
             only_looks: false,
@@ -180,18 +180,22 @@ impl Identity {
         Ok(is_same.then_some(Self { max_channels: terms.max_channels, has_begun: true, ..renewed }))
     }
 
-    /// The terms of its key pass, once its download has begun. Relays and publishers get none, as they are too few
-    /// to crowd an edge.
-    pub fn terms(&self, title: &Title) -> Option<Terms> {
+    /// The terms of its key pass, once its download has begun. Relays and publishers get none, as a full edge
+    /// still admits them.
+    pub fn terms(&self, title: &Title, catalogue: &Catalogue, time: TimeOfDay) -> Option<Terms> {
         if !self.has_begun || self.only_looks {
             return None;
         }
         let Voucher::TokenKey(key, then) = &self.voucher else { return None };
         let token_key = (*key, TokenKey::settings(then.as_ref().and_then(|keys| keys.get(key))));
         let (console, name) = (self.console.clone(), self.name.clone());
-        let branch = self.cover.as_ref().and_then(|branches| branches.first().cloned());
+        let mut cover = self.cover.as_deref().cloned().unwrap_or_default();
+        catalogue.sort_by_cover(&mut cover, &name, time.earliest);
+        let (branch, other_branches) = Default::default();
         let (title, lapses, max_channels) = (title_mark(title), self.lapses(), self.max_channels);
-        Some(Terms { console, name, title, token_key, lapses, max_channels, branch })
+        let terms =
+            Terms { console, name, title, token_key, lapses, max_channels, branch, other_branches };
+        Some(terms.covered_by(cover))
     }
 
     /// Notes how many channels its hello says that it can follow, and what it wants.

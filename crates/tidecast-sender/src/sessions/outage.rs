@@ -28,6 +28,8 @@ pub struct Outage {
     pub last_sign: Option<Time>,
     /// When each suspended console was last refused.
     pub suspended: BTreeMap<SessionId, Time>,
+    /// The new tokens of suspended consoles, which the edge could not judge.
+    pub unjudged: BTreeMap<SessionId, String>,
 }
 
 impl Outage {
@@ -65,5 +67,6 @@ impl Outage {
 
     pub fn forget(&mut self, session_id: SessionId) {
         self.suspended.remove(&session_id);
+        self.unjudged.remove(&session_id);
     }
 }

@@ -284,7 +284,8 @@ impl PassHolders {
             Ok(Some(identity)) => {
                 let title = call.title_for(&identity)?;
                 messages.add(&ToConsole::Own(identity.acceptance(&token, time)));
-                identity.terms(title).inspect(|terms| messages.add(&call.next_pass(terms)));
+                let terms = identity.terms(title, catalogue, time);
+                terms.inspect(|terms| messages.add(&call.next_pass(terms)));
                 identity.give_proof(catalogue, &mut |proof| messages.add(&proof));
             }
             // It may be good for a hello, so there is no verdict on it.

@@ -4,6 +4,7 @@ mod admitting;
 mod outage;
 mod passes;
 mod receipts;
+mod renewals;
 mod sweep;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -309,22 +310,11 @@ impl SessionTable {
                 return answer_complaint(waited, &self.shared, tell);
             }
             (Some(Entry::Unadmitted { .. }), _) => Err(Refusal::Misbehaved),
-            (Some(Entry::Waiting(waiter, rest)), Message::Own(Request::RenewToken(token))) => {
-                *rest = Rest::default();
-                waiter.identity.renew(&token, moment, session_id, connections)
-            }
+            (
+                Some(Entry::Waiting(..) | Entry::Admitted(_)),
+                Message::Own(Request::RenewToken(token)),
+            ) => self.renew(moment, (session_id, token), connections),
             (Some(Entry::Waiting(waiter, rest)), _) => return waiter.hear_check(rest),
-            (Some(Entry::Admitted(session)), Message::Own(Request::RenewToken(token))) => {
-                let renewed = session.identity.renew(&token, moment, session_id, connections);
-                let tell: Tell<'_> = &mut |it| connections.tell(session_id, &it);
-                if renewed.is_ok() {
-                    session.identity.give_proof(moment.catalogue, tell);
-                }
-                if renewed.is_ok() && session.standing(context).is_ok() {
-                    session.give_new_pass(context, tell);
-                }
-                renewed
-            }
             (Some(Entry::Admitted(_)), Message::Own(Request::Stalled(waited)))
                 if is_stale && self.outage.may_be_brief(moment.now, session_id) =>
             {

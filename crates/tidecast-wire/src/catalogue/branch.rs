@@ -118,19 +118,21 @@ impl Catalogue {
 
     /// Whether a token allows a name, by itself or through a branch that it lists.
     pub fn check_entitled(&self, claims: &Claims, name: &Name, now: u64) -> Result<(), Refusal> {
-        let branches = self.needed_branches(claims, name, now);
+        let branches = self.needed_branches(claims, name);
         branches.map_or(Ok(()), |branches| self.check_covered(&branches, name, now))
     }
 
     /// The names in a token that are or may become branches, unless it allows a title by itself.
-    /// Those that have the title now come first.
-    pub fn needed_branches(&self, claims: &Claims, name: &Name, now: u64) -> Option<Vec<Name>> {
+    pub fn needed_branches(&self, claims: &Claims, name: &Name) -> Option<Vec<Name>> {
         claims.check_title(name).err()?;
         let listed = claims.titles.iter().flatten().filter_map(|it| it.parse::<Name>().ok());
         let allowed = listed.filter(|listed| claims.check_title(listed).is_ok());
-        let mut branches = Vec::from_iter(allowed.filter(|it| !self.titles.contains_key(it)));
+        Some(allowed.filter(|it| !self.titles.contains_key(it)).collect())
+    }
+
+    /// Puts first the branches that have a title now.
+    pub fn sort_by_cover(&self, branches: &mut [Name], name: &Name, now: u64) {
         branches.sort_by_key(|branch| self.cover(branch, name, now) != Some(Ok(())));
-        Some(branches)
     }
 
     /// Whether a token for these branches allows a title. That changes as they move.

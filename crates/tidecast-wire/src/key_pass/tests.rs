@@ -11,8 +11,8 @@ fn key(random: u8) -> SealingKey {
 
 fn terms(console: &str) -> Terms {
     let [console, name] = [console, "patch"].map(|it| it.parse().unwrap());
-    let (title, token_key, lapses, max_channels, branch) = Default::default();
-    Terms { console, name, title, token_key, lapses, max_channels, branch }
+    let (title, token_key, lapses, max_channels, branch, other_branches) = Default::default();
+    Terms { console, name, title, token_key, lapses, max_channels, branch, other_branches }
 }
 
 fn pass(console: &str) -> KeyPass {
@@ -134,4 +134,14 @@ fn an_expelled_edge_can_neither_learn_a_key_nor_plant_one() {
     assert_eq!(SealingKey::from_shared(&shared, &expelled), None);
     assert_eq!(SealingKey::from_shared(&key(2).to_share(&expelled).unwrap(), &fleet), None);
     assert_eq!(key(1).to_share(&with(3, 3)), None);
+}
+
+#[test]
+fn a_pass_with_many_branches_is_no_longer_than_one_with_the_longest() {
+    let pass = |branches: Vec<String>| {
+        let terms = terms("den").covered_by(branches.iter().map(|it| it.parse().unwrap()));
+        (terms.branches().unwrap().len(), KeyPass::new(&terms, &key(1), MADE).room_for_token())
+    };
+    let (kept, room) = pass((100..200).map(|number| format!("beta{number}")).collect());
+    assert!(kept == 14 && room >= pass(vec!["n".repeat(Name::MAX_BYTES)]).1);
 }

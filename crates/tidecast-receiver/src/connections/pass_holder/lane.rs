@@ -26,7 +26,16 @@ pub(super) struct Round {
     pub live: Option<SocketAddr>,
     /// The family of the addresses by which it is served. The other has other groups.
     pub is_ipv6: bool,
+    /// The edge whose tunnel it keeps for its pass. Every request goes there.
+    pub tunnel: Option<Tunnel>,
     next: usize,
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct Tunnel {
+    pub edge: SocketAddr,
+    /// When the first request went that has had no answer since.
+    pub owed_since: Option<Time>,
 }
 
 impl Lane {
@@ -43,6 +52,20 @@ impl Lane {
     pub fn note_probe_answer(&mut self, from: SocketAddr) -> bool {
         let is_its_answer = self.unanswered > 0 && self.edge == Some(from);
         is_its_answer && !std::mem::replace(&mut self.is_turned_down, true)
+    }
+
+    /// Whether nothing at all has come of its last request.
+    pub fn is_unheard(&self) -> bool {
+        self.unanswered > 0 && !self.is_turned_down
+    }
+
+    /// Lets the next request go at once if the last was not heard, since there is a new way. Returns whether it was not.
+    pub fn start_again(&mut self) -> bool {
+        let was_unheard = self.is_unheard();
+        if was_unheard {
+            (self.sent, self.unanswered) = (None, 0);
+        }
+        was_unheard
     }
 
     pub fn rest_until(&mut self, end: Time) {
@@ -74,6 +97,10 @@ impl Round {
         are_few: bool,
         dialer: &mut Dialer,
     ) -> Option<SocketAddr> {
+        if let Some(tunnel) = &mut self.tunnel {
+            tunnel.owed_since.get_or_insert(now);
+            return Some(tunnel.edge);
+        }
         let is_first = lane.unanswered == 0;
         if is_first && lane.edge.is_some() {
             return lane.edge;

@@ -29,16 +29,18 @@ impl Session {
         if self.is_visit() || self.pass.is_some_and(is_fresh) || self.attachment.is_jammed() {
             return;
         }
-        if let Some(terms) = self.identity.terms(self.grants.title()) {
+        if let Some(terms) = self.identity.terms(self.grants.title(), moment.catalogue, time) {
             self.pass = Some((key.id(), time.earliest));
             tell(ToConsole::Own(Notice::KeyPass(KeyPass::new(&terms, key, time.earliest))));
         }
     }
 
-    /// Replaces a pass that goes by an earlier token.
+    /// Replaces a pass that goes by an earlier token, now or as soon as the console may be served.
     pub fn give_new_pass(&mut self, context: Context<'_>, tell: Tell<'_>) {
         self.pass = None;
-        self.give_pass(context, tell);
+        if self.standing(context).is_ok() {
+            self.give_pass(context, tell);
+        }
     }
 
     /// Whether it has a pass in place of a connection.
@@ -105,9 +107,11 @@ impl Session {
         tell: Tell<'_>,
     ) -> Option<FleetTime> {
         let sources = fleet_view.sources.get(&self.grants.title().id())?.of(channel, self.stack);
-        // Holders take no places, so only a limit on members that is lower than that on places binds them.
+        // Holders take no places, so only a limit on members that is lower than that on places binds them. One that
+        // has had channel packets is a member already, and only changes its channel.
         let Limits { members, connections } = shared.limits;
-        let has_room = members >= connections || shared.stats.members.get() < members;
+        let is_member = self.progress.latest().0.channel_packets > 0;
+        let has_room = is_member || members >= connections || shared.stats.members.get() < members;
         let may_join = !sources.is_empty()
             && has_room
             && self.attachment.opening()[usize::from(channel)] > 0

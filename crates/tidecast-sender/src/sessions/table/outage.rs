@@ -58,7 +58,8 @@ impl SessionTable {
         moment: Moment<'_>,
         session_id: SessionId,
         connections: &mut dyn Connections,
-    ) {
+    ) -> Result<(), Refusal> {
+        let renewal = self.outage.unjudged.remove(&session_id);
         self.outage.forget(session_id);
         self.outage.last_sign = Some(moment.now);
         match &mut self.entries[session_id] {
@@ -69,5 +70,6 @@ impl SessionTable {
         let resumed = Notice::Resumed(moment.fleet_now.expect("the edge has a lease"));
         connections.tell(session_id, &ToConsole::Own(resumed));
         self.queue(moment.now, session_id);
+        renewal.map_or(Ok(()), |token| self.renew(moment, (session_id, token), connections))
     }
 }

@@ -116,12 +116,14 @@ impl SessionTable {
     ) {
         for (at, &session_id) in due.iter().enumerate() {
             self.prefetch_ahead(&due[at..]);
+            let mut verdict = Ok(());
             if !self.outage.has_suspended(session_id) {
                 self.review_contact(moment.now, session_id, connections);
             } else if in_service(moment, &self.fleet_view, connections).is_ok() {
-                self.resume(moment, session_id, connections);
+                verdict = self.resume(moment, session_id, connections);
             }
-            let verdict = self.review(moment, session_id, blocks, connections);
+            let verdict =
+                verdict.and_then(|()| self.review(moment, session_id, blocks, connections));
             let suspension = self.outage.has_suspended(session_id).then_some(Refusal::NoQuorum);
             match (verdict.err().or(suspension), &self.entries[session_id]) {
                 (Some(Refusal::NoQuorum), _)
