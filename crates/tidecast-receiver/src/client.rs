@@ -17,7 +17,7 @@ use tidecast_wire::proof::ProvenBlock;
 use tidecast_wire::time::Time;
 
 use crate::blocks::Holdings;
-use crate::connections::Connections;
+use crate::connections::{Connections, mark_for};
 use crate::download::{DownloadState, Settings};
 use crate::event::{Event, NoMulticast, Progress, TimeSpent};
 use crate::https::{StreamCommand, StreamId, Streams, Tunnels};
@@ -87,11 +87,12 @@ impl Client {
         } = config;
         let mut rng = StdRng::from_seed(seed);
         let endpoint = Endpoint::console(tls.clone(), &server_name, rng.random());
+        let mark = mark_for(&token);
         let settings =
             Settings { token, name, multicast, hashes, reveal_channel_keys, seed: rng.random() };
         Self {
             download: DownloadState::new(now, settings),
-            connections: Connections::new(now, endpoint, &edges, &mut rng),
+            connections: Connections::new(now, endpoint, &edges, mark, &mut rng),
             relay: RelayLink::new(tls.clone(), rng.random()),
             tunnels: Tunnels::new(tls, server_name, rng.random()),
             streams: Streams::default(),

@@ -521,34 +521,9 @@ impl DownloadState {
         last_progress.max(self.stall.waiting_since).max(self.counted_from)
     }
 
-    /// An edge has said, without a handshake, that it would refuse the console, and to ask again after `rest`.
-    /// With no rest, the console is asking another at once.
-    pub(crate) fn turned_away(&mut self, now: Time, reason: Refusal, rest: Option<Duration>) {
-        let is_full = reason == Refusal::Overloaded;
-        let last_block = self.transfer.as_ref().map_or(self.started, |t| t.last_progress);
-        // The slow probes that follow a rest take most of the time that a silence may last.
-        let is_news = match is_full {
-            true => rest.is_some() || now - last_block >= 2 * WORTH_TELLING,
-            false => !self.has_data(now),
-        };
-        let (reason, rest) = (Some(reason), rest.unwrap_or_default());
-        if is_news && now + rest >= self.stall.waiting_since && !self.is_told_to_wait(now) {
-            self.outbox.event(Event::Refused { reason, retry_after: Some(rest) });
-            self.stall.wait(now, rest);
-        }
-    }
-
     /// Gives up getting a complete download counted.
     pub(crate) fn stop_reporting(&mut self) {
         self.last_report = None;
-    }
-
-    /// An edge had no time for a handshake.
-    pub(crate) fn handshake_refused(&mut self, now: Time) {
-        if !self.is_told_to_wait(now) {
-            self.outbox.event(Event::Refused { reason: None, retry_after: None });
-            self.stall.wait(now, Duration::ZERO);
-        }
     }
 
     /// Whether it lacks anything that it may take now, whatever it has on order. A pause stops

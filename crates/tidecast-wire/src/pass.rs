@@ -61,6 +61,14 @@ impl Pass {
     /// How long a session lasts on one.
     pub const LIFE: Duration = Duration::from_secs(150);
 
+    /// What a handshake begins with if its hello will show one, so that an edge which is out of CPU can take it.
+    pub const HANDSHAKE_MARK: [u8; 8] = *b"tc/early";
+
+    /// Whether a token is written as a pass. That says nothing of whether it is good.
+    pub fn is_form_of(token: &str) -> bool {
+        token.starts_with(MARK)
+    }
+
     /// The text to show in place of a token.
     pub fn seal(&self, catalogue: &Catalogue) -> Option<String> {
         let body = minicbor::to_vec(self).ok()?;

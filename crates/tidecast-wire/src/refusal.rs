@@ -118,6 +118,11 @@ impl Refusal {
         matches!(self, Self::Busy | Self::Unheard | Self::Congested)
     }
 
+    /// Whether the edge, or the way to it, has no room for the console now.
+    pub fn is_for_want_of_room(self) -> bool {
+        matches!(self, Self::Overloaded | Self::Congested)
+    }
+
     /// Whether only another token could change the answer.
     pub fn needs_another_token(self) -> bool {
         matches!(self, Self::BadToken | Self::TokenExpired | Self::NotEntitled)

@@ -3,12 +3,20 @@
 use std::net::SocketAddr;
 
 use tidecast_quic::{ConnectionEvent, Mark, TAKES_DIRECTION};
+use tidecast_wire::pass::Pass;
+use tidecast_wire::relay::RelayKey;
 use tidecast_wire::time::Time;
 
 use super::{Attempt, Connections, Current, HANDSHAKE_PATIENCE, MOVE_INTERVAL};
 use crate::download::DownloadState;
 use crate::outbox::Failure;
 use crate::stall::PATIENCE;
+
+/// What the handshakes of a relay or a publisher begin with, so that edges put them ahead of consoles'.
+pub(crate) fn mark_for(token: &str) -> Option<Mark> {
+    let of_relay = RelayKey::of_credential(token).map(|key| key.mark());
+    of_relay.or(Pass::is_form_of(token).then_some(Pass::HANDSHAKE_MARK))
+}
 
 impl Connections {
     /// Starts a handshake that the edge may send on to the console's home edge. Only one in a while is so, since a
@@ -39,7 +47,7 @@ impl Connections {
     }
 
     fn begin_handshake(&mut self, now: Time, edge: SocketAddr, mark: Option<Mark>) {
-        match self.endpoint.connect_marked(now, edge, mark) {
+        match self.endpoint.connect_marked(now, edge, self.own_mark.or(mark)) {
             Ok(connection) => self.attempts.push(Attempt {
                 connection,
                 began: now,

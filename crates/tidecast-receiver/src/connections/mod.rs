@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use rand::Rng;
 use tidecast_quic::{
-    Arrival, Availability, Connection, ConnectionEvent, DATA_BYTES, Endpoint, Transmit,
+    Arrival, Availability, Connection, ConnectionEvent, DATA_BYTES, Endpoint, Mark, Transmit,
 };
 use tidecast_wire::key_pass;
 use tidecast_wire::message::Notice;
@@ -22,6 +22,7 @@ use tidecast_wire::time::Time;
 
 use self::dialer::OVERLOADED_GRACE;
 pub use self::dialer::{Call, Dialer, Need, Pace};
+pub(crate) use self::handshakes::mark_for;
 use self::lookups::Lookups;
 use self::pass_holder::{OwnEdge, PassHolder};
 pub use self::retries::Retries;
@@ -48,6 +49,8 @@ const RELAYS_PATIENCE: (Duration, Duration) =
 
 pub(crate) struct Connections {
     endpoint: Endpoint,
+    /// See [`mark_for`].
+    own_mark: Option<Mark>,
     dialer: Dialer,
     retries: Retries,
     lookups: Lookups,
@@ -106,12 +109,20 @@ impl Current {
 }
 
 impl Connections {
-    pub fn new(now: Time, endpoint: Endpoint, edges: &[SocketAddr], rng: &mut impl Rng) -> Self {
+    pub fn new(
+        now: Time,
+        endpoint: Endpoint,
+        edges: &[SocketAddr],
+        own_mark: Option<Mark>,
+        rng: &mut impl Rng,
+    ) -> Self {
         let seed = rng.random();
-        let (dialer, retries) = (Dialer::new(edges, seed), Retries::new(now, rng.random()));
+        let (mut dialer, retries) = (Dialer::new(edges, seed), Retries::new(now, rng.random()));
+        dialer.goes_first = own_mark.is_some();
         let (attempts, current, moving, patience_ends) = Default::default();
         Self {
             endpoint,
+            own_mark,
             dialer,
             retries,
             lookups: Lookups::new(seed),
@@ -196,10 +207,10 @@ impl Connections {
         self.pass_holder.pass_on(now, download);
         if let Some((edge, reason, rest)) = self.turned_away.take() {
             download.turned_away(now, reason, rest);
-            if reason == Refusal::Overloaded && rest.is_some() {
+            if reason.is_for_want_of_room() && rest.is_some() {
                 self.yield_room(download);
             }
-            if reason == Refusal::Overloaded
+            if reason.is_for_want_of_room()
                 && self.dialer.edges().any(|known| known == edge)
                 && let Some(has) = download.may_have_lost_sender(now)
             {
@@ -487,8 +498,8 @@ impl Connections {
         let availability =
             if self.dialer.has_rejected(edge) { Availability::Open } else { availability };
         let rest = self.dialer.answered(now, edge, availability);
-        if let Availability::Full(named) = availability {
-            self.turned_away = Some((edge, Refusal::Overloaded, rest.map(|rest| rest.min(named))));
+        if let Some((reason, named)) = availability.queueing() {
+            self.turned_away = Some((edge, reason, rest.map(|rest| rest.min(named))));
             self.retries.reached(now + rest.unwrap_or_default());
         }
         if let Some(reason) = availability.outage() {

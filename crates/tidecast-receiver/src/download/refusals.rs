@@ -53,6 +53,31 @@ impl DownloadState {
         }
     }
 
+    /// An edge has said, without a handshake, that it would refuse the console, and to ask again after `rest`.
+    /// With no rest, the console is asking another at once.
+    pub(crate) fn turned_away(&mut self, now: Time, reason: Refusal, rest: Option<Duration>) {
+        let is_full = reason.is_for_want_of_room();
+        let last_block = self.transfer.as_ref().map_or(self.started, |t| t.last_progress);
+        // The slow probes that follow a rest take most of the time that a silence may last.
+        let is_news = match is_full {
+            true => rest.is_some() || now - last_block >= 2 * WORTH_TELLING,
+            false => !self.has_data(now),
+        };
+        let (reason, rest) = (Some(reason), rest.unwrap_or_default());
+        if is_news && now + rest >= self.stall.waiting_since && !self.is_told_to_wait(now) {
+            self.outbox.event(Event::Refused { reason, retry_after: Some(rest) });
+            self.stall.wait(now, rest);
+        }
+    }
+
+    /// An edge had no time for a handshake.
+    pub(crate) fn handshake_refused(&mut self, now: Time) {
+        if !self.is_told_to_wait(now) {
+            self.outbox.event(Event::Refused { reason: None, retry_after: None });
+            self.stall.wait(now, Duration::ZERO);
+        }
+    }
+
     pub(crate) fn hang_up(&mut self, retry_after: Duration) {
         self.disconnected();
         self.outbox.commands.push_back(Command::HangUp(retry_after));

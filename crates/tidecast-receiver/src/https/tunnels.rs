@@ -176,7 +176,7 @@ impl Tunnels {
         let mut rest = &partial[..];
         while let Some(datagram) = take_datagram(&mut rest) {
             let said = Availability::from_answer(datagram);
-            if said.is_some_and(|it| matches!(it, Availability::Full(_)) || it.outage().is_some()) {
+            if said.is_some_and(|it| it.queueing().is_some() || it.outage().is_some()) {
                 *kept_until = now;
                 connections.give_up_handshakes(now, edge);
             }

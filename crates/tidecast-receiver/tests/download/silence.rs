@@ -220,3 +220,40 @@ fn the_hash_list_is_held_to_the_cap_as_that_changes() {
         Some(1000)
     );
 }
+
+#[test]
+fn a_suspended_console_shows_its_new_token_at_once() {
+    let mut console = Console::offered(settings());
+    console.run(0..500, mute);
+    console.download.hear_edge(at(500), Message::Own(Notice::Suspended)).unwrap();
+    console.download.renew_token(at(500), "new");
+    console.run(500..700, mute);
+    assert_eq!(console.first(|request| matches!(request, Request::RenewToken(_))), Some(500));
+}
+
+#[test]
+fn a_console_that_has_no_room_to_wait_at_its_edge_counts_no_silence_until_the_time_named() {
+    let release = Release { at: 0, left: Duration::from_secs(600) };
+    let mut console = Console::told(settings(), Notice::Wait(Some(release)));
+    let (reason, retry_after) = (Refusal::NotReleased, Duration::from_secs(30));
+    let refusal = Notice::Refused { reason, retry_after, edges: Vec::new() };
+    console.download.hear_edge(at(0), Message::Own(refusal)).unwrap();
+    let is_pressed = [0..6000, 6000..36_000].map(|span| {
+        console.run(span.clone(), mute);
+        console.download.is_pressed(at(span.end))
+    });
+    assert_eq!(is_pressed, [false, true]);
+}
+
+#[test]
+fn a_console_that_has_moved_says_so_before_it_asks_for_its_channel() {
+    let mut console = Console::offered(settings());
+    console.run(0..500, mute);
+    console.requests.clear();
+    console.download.connected(at(500));
+    console.download.hear_edge(at(500), Message::Own(Notice::Offer(offer().into()))).unwrap();
+    console.run(500..1500, mute);
+    let place = |is_it: fn(&Request) -> bool| console.requests.iter().position(|it| is_it(&it.1));
+    let moved = place(|request| matches!(request, Request::Moved(_))).unwrap();
+    assert!(moved < place(|request| matches!(request, Request::Join(_))).unwrap());
+}

@@ -136,6 +136,12 @@ pub const VISIT: Duration = millis(12_000);
 /// Every holder is looked at this often, or once in a [`LULL`] if they are a [`CROWD`].
 pub const VISIT_SWEEP: Duration = millis(1000);
 
+// Admission.
+
+/// Publishers have at least this many places beyond the edge's limit. They choose their own identities, so only this
+/// bounds what one studio can take.
+pub const PUBLISHERS_PLACES: u64 = 64;
+
 // Consoles that wait for a release.
 
 /// They keep their connections while the edge has less than this share of all that it may have.

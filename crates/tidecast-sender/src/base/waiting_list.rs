@@ -5,9 +5,11 @@
 //! in its probes that it has one, so the list only counts them. Consoles with data have turns apart
 //! from those with none, and so never lengthen their wait.
 //!
-//! Nothing here is enforced, since a console that cheats can as well shake hands uninvited.
+//! A console may shake hands without asking first. It then ranks as one that has only just come, so a free place is
+//! kept from it exactly as from its probe. Ranks are consoles' own word, and are not checked.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use tidecast_quic::{Availability, Probe};
@@ -24,6 +26,10 @@ const SENIORITY: Duration = Duration::from_secs(15);
 /// A console that waits goes round a small fleet in this long.
 const KEPT: Duration = Duration::from_secs(15);
 const DOUBLINGS: usize = 8;
+/// An invitation stands for at least this long, which outlasts a slow handshake, and for under three times as long.
+const INVITATION: Duration = Duration::from_secs(8);
+/// More consoles than an edge can shake hands with in that time.
+const MAX_INVITATIONS: usize = 1 << 18;
 
 /// How many consoles of each rank are waiting. The highest ranks have no data, and have waited longest.
 type Ranks = [u64; 2 * DOUBLINGS];
@@ -40,6 +46,9 @@ pub struct WaitingList {
     /// Consoles with data that were told to come in this second and the one before, and may be about to take places.
     invited: [u64; 2],
     second: u64,
+    /// Consoles that outrank a newcomer and were told to come, since `invitations_from` and before then.
+    invitations: [BTreeSet<SocketAddr>; 2],
+    invitations_from: Time,
 }
 
 impl WaitingList {
@@ -52,10 +61,8 @@ impl WaitingList {
         gap: Duration,
     ) -> Availability {
         self.forget_past_turns(now);
-        let last_turn = self.last_turns.entry((shard, probe.has_data)).or_default();
-        let turn = ((*last_turn).max(now) + gap).min(now + Availability::LONGEST_WAIT);
+        let turn = self.next_turn(now, probe, shard, gap);
         if !probe.has_turn {
-            *last_turn = turn;
             let second = (turn.max(now + LEAST_REST) + ASKING).0.as_secs();
             self.by_second.entry(second).or_default()[rank(probe)] += 1;
             self.waiting[rank(probe)] += 1;
@@ -66,10 +73,25 @@ impl WaitingList {
         Availability::Full(turn - now)
     }
 
+    /// The answer to one whose links have no room for a handshake. It could not take a place, so none is kept for it.
+    pub fn put_off(&mut self, now: Time, probe: Probe, shard: usize) -> Availability {
+        let wait = self.next_turn(now, probe, shard, TURN) - now;
+        if probe.knows_busy_links { Availability::LinkBusy(wait) } else { Availability::Full(wait) }
+    }
+
     /// Notes that a console has been told to come.
-    pub fn invite(&mut self, now: Time, probe: Probe) {
+    pub fn invite(&mut self, now: Time, from: SocketAddr, probe: Probe) {
         self.forget_past_turns(now);
         self.invited[0] += u64::from(probe.has_data);
+        if rank(probe) > rank(Probe::default()) && self.invitations[0].len() < MAX_INVITATIONS {
+            self.invitations[0].insert(from);
+        }
+    }
+
+    /// How many free places are kept from a console that shakes hands from this address.
+    pub fn kept_from(&mut self, now: Time, from: SocketAddr) -> u64 {
+        let ahead = self.ahead_of(now, Probe::default());
+        if self.invitations.iter().any(|invited| invited.contains(&from)) { 0 } else { ahead }
     }
 
     /// How many consoles are waiting that should have a place before this one.
@@ -80,7 +102,22 @@ impl WaitingList {
         if is_kept { higher.max(1) + self.invited.iter().sum::<u64>() } else { higher }
     }
 
+    fn next_turn(&mut self, now: Time, probe: Probe, shard: usize, gap: Duration) -> Time {
+        let last_turn = self.last_turns.entry((shard, probe.has_data)).or_default();
+        let turn = ((*last_turn).max(now) + gap).min(now + Availability::LONGEST_WAIT);
+        if !probe.has_turn {
+            *last_turn = turn;
+        }
+        turn
+    }
+
     fn forget_past_turns(&mut self, now: Time) {
+        let age = now - self.invitations_from;
+        if age >= INVITATION {
+            let [latest, _] = std::mem::take(&mut self.invitations);
+            self.invitations[1] = if age < 2 * INVITATION { latest } else { BTreeSet::new() };
+            self.invitations_from = now;
+        }
         for _ in (self.second..now.0.as_secs()).take(self.invited.len()) {
             self.invited = [0, self.invited[0]];
         }
@@ -148,9 +185,18 @@ mod tests {
     fn a_place_that_is_kept_is_not_promised_to_two_consoles_with_data() {
         let (mut list, holder) = (WaitingList::default(), Probe::OF_PATH);
         wait(&mut list, START, Probe::default());
-        list.invite(START, holder);
+        list.invite(START, ([192, 0, 2, 1], 1).into(), holder);
         let ahead = [0, 1, 2].map(|it| list.ahead_of(START + Duration::from_secs(it), holder));
         assert_eq!(ahead, [2, 2, 1]);
+    }
+
+    #[test]
+    fn a_console_that_its_links_hold_up_keeps_no_place_from_others() {
+        let senior = Probe { waited: 2 * SENIORITY, knows_busy_links: true, ..Probe::default() };
+        let mut list = WaitingList::default();
+        assert_eq!(list.put_off(START, senior, 0), Availability::LinkBusy(TURN));
+        assert_eq!(list.put_off(START, Probe::default(), 0), Availability::Full(2 * TURN));
+        assert_eq!(list.ahead_of(START, Probe::OF_PATH), 0);
     }
 
     #[test]

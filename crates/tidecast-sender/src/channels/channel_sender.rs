@@ -12,7 +12,7 @@ use std::time::Duration;
 use super::candidates::Candidate;
 use super::dealing::Holdings;
 use super::election::{Change, Review};
-use super::fitness::{Fitness, Standing};
+use super::fitness::{Fit, Fitness, Standing};
 use super::heartbeat::{self, Item};
 use super::lacking;
 use super::link_worker::{LinkWorker, Links};
@@ -443,7 +443,7 @@ impl ChannelSender {
             in_touch: !cut_off && self.has_ranked,
             keeps_members: !(cut_off && (self.peers.is_left_out() || keys_run_out)),
             draining: self.draining,
-            unfit: self.fitness.is_unfit_to_serve() && self.peers.are_fit(),
+            fitness: if self.peers.are_fit() { self.fitness.to_serve() } else { Fit::Fully },
             is_stuttering: self.shared.stats.faults.has(Fault::Stuttering),
             links: self.links.table(),
             loads: EdgeLoads {

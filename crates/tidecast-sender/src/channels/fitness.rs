@@ -58,6 +58,16 @@ pub(super) struct Standing {
     pub unheard: bool,
 }
 
+/// How fit an edge is to serve consoles.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Fit {
+    /// Its disk is failing them, so they must all leave.
+    No,
+    /// It stutters, so it takes no more. If that lasts, it invites its own to other edges by degrees.
+    ForItsOwn,
+    Fully,
+}
+
 #[derive(Default)]
 pub(super) struct Fitness {
     meters: Vec<Meter>,
@@ -166,10 +176,18 @@ impl Fitness {
         !lacks_cpu || self.to_shed.replace(self.to_shed.get().saturating_sub(1)) > 0
     }
 
-    /// Whether what ails its channels is hurting its consoles too. Refused multicast is not.
-    pub fn is_unfit_to_serve(&self) -> bool {
-        let slow = self.meters.iter().any(|meter| meter.stalled + meter.starved > UNFIT_TO_SERVE);
-        self.bad_disk || (slow && self.impairment.is_some())
+    /// How far what ails its channels is hurting its consoles too. Refused multicast is not.
+    pub fn to_serve(&self) -> Fit {
+        let misses = |share: fn(&Meter) -> f32| {
+            self.impairment.is_some() && self.meters.iter().any(|it| share(it) > UNFIT_TO_SERVE)
+        };
+        if self.bad_disk || misses(|meter| meter.starved) {
+            Fit::No
+        } else if misses(|meter| meter.stalled + meter.starved) {
+            Fit::ForItsOwn
+        } else {
+            Fit::Fully
+        }
     }
 
     /// Takes in what consoles have shown of each of the edge's sources.

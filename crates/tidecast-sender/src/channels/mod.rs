@@ -13,7 +13,7 @@ mod channel_sender;
 mod dealing;
 mod election;
 mod emitter;
-mod fitness;
+pub(crate) mod fitness;
 pub mod heartbeat;
 mod lacking;
 pub mod link_worker;

@@ -10,6 +10,7 @@ use tidecast_wire::ids::ChannelIndex;
 use tidecast_wire::network_map::NetworkMap;
 use tidecast_wire::title_id::TitleId;
 
+use super::fitness::Fit;
 use super::reach::Reach;
 use super::regions::Regions;
 use super::sources::SourceTable;
@@ -88,8 +89,8 @@ pub(crate) struct FleetView {
     /// Whether its consoles stay, as they may after it has lost touch.
     pub keeps_members: bool,
     pub draining: bool,
-    /// Whether it serves consoles badly, while other edges would serve them well.
-    pub unfit: bool,
+    /// It is unfit only while other edges would serve its consoles well.
+    pub fitness: Fit,
     /// Whether it lacks the CPU for its channels. Its consoles would take the gaps for a cap on multicast.
     pub is_stuttering: bool,
     pub links: Arc<LinkTable>,
@@ -111,7 +112,7 @@ impl SharedState {
             in_touch: false,
             keeps_members: false,
             draining: false,
-            unfit: false,
+            fitness: Fit::Fully,
             is_stuttering: false,
             links: Arc::new(LinkTable::new(map.into())),
             loads: EdgeLoads::default(),

@@ -13,6 +13,7 @@ use tidecast_quic::{
 use tidecast_wire::key_pass;
 use tidecast_wire::message::{Message, Request};
 use tidecast_wire::pacer::Pacer;
+use tidecast_wire::pass::Pass;
 use tidecast_wire::refusal::Refusal;
 use tidecast_wire::time::Time;
 
@@ -24,7 +25,7 @@ use crate::base::moment::Moment;
 use crate::base::tuning::BURST;
 use crate::base::waiting_list::TURN;
 use crate::channels::shared::SharedState;
-use crate::sessions::{PassAnswer, Service, SessionId, SessionTable, Strain, in_service};
+use crate::sessions::{PassAnswer, Service, SessionId, SessionTable, Strain, takes_newcomers};
 
 /// Past this many handshakes under way, a console must first prove its address.
 const RETRY_PAST: usize = 1024;
@@ -44,6 +45,9 @@ const STALE_PASS: Duration = Duration::from_millis(300);
 /// A relay's handshake is taken this often however busy the shard is, with bursts of up to the second. Without its
 /// lease a relay serves nobody.
 const RELAY_COST: (Duration, Duration) = (Duration::from_millis(5), Duration::from_millis(500));
+/// The same for publishers, whose mark anyone can copy.
+const PUBLISHER_COST: (Duration, Duration) =
+    (Duration::from_millis(50), Duration::from_millis(500));
 
 /// What sets one [`Server`] of an edge apart.
 pub struct ServerConfig {
@@ -75,6 +79,7 @@ pub struct Server<S = SessionTable> {
     bare_refusals: Pacer,
     /// For handshakes from relays' addresses, and for those with their marks, which any of their consoles can copy.
     relays: [Pacer; 2],
+    publishers: Pacer,
     newcomers: HandshakeQueue,
     shard: usize,
     passes: Vec<Queued>,
@@ -121,6 +126,7 @@ impl<S: Service> Server<S> {
             refusals: Pacer::default(),
             bare_refusals: Pacer::default(),
             relays: Default::default(),
+            publishers: Pacer::default(),
             newcomers: HandshakeQueue::default(),
             shard,
             passes: Vec::new(),
@@ -133,7 +139,8 @@ impl<S: Service> Server<S> {
     /// Why an edge would refuse every new console now, if it would.
     pub fn refusal(&mut self, moment: Moment<'_>, host: &mut dyn Host) -> Option<Refusal> {
         let (table, control_bytes) = (&mut self.connections, &mut self.control_bytes);
-        in_service(moment, &self.shared.fleet_view(), &Hosted { table, host, control_bytes }).err()
+        takes_newcomers(moment, &self.shared.fleet_view(), &Hosted { table, host, control_bytes })
+            .err()
     }
 
     /// Says how short of CPU its thread is.
@@ -169,7 +176,7 @@ impl<S: Service> Server<S> {
         }
         if !is_from_newcomer(datagram) || datagram.len() < HANDSHAKE_BYTES {
             self.route(arrived, (from, datagram), Welcome::IfRoom, host);
-        } else if self.admits_as_relay(arrived, from, datagram) {
+        } else if self.goes_first(arrived, from, datagram) {
             self.route(arrived, (from, datagram), Welcome::Always, host);
         } else if let Some(answer) = self.direction(from, datagram) {
             self.shared.stats.directions.add(1);
@@ -198,7 +205,7 @@ impl<S: Service> Server<S> {
         }
         if is_from_newcomer(datagram) && datagram.len() >= HANDSHAKE_BYTES {
             // Even to refuse a handshake takes its keys, and the console also sends probes.
-            return match self.admits_as_relay(arrived, from, datagram) {
+            return match self.goes_first(arrived, from, datagram) {
                 true => self.route(arrived, (from, datagram), Welcome::Always, host),
                 false => self.shared.stats.dropped_datagrams.add(1),
             };
@@ -341,8 +348,11 @@ impl<S: Service> Server<S> {
     }
 
     /// Whether a handshake's first datagram is to go ahead of all others. If so, it is counted.
-    fn admits_as_relay(&mut self, now: Time, from: SocketAddr, datagram: &[u8]) -> bool {
+    fn goes_first(&mut self, now: Time, from: SocketAddr, datagram: &[u8]) -> bool {
         let Some(relays) = self.sessions.relays() else { return false };
+        if mark_of(datagram) == Some(Pass::HANDSHAKE_MARK) {
+            return self.publishers.try_spend(now, PUBLISHER_COST.0, PUBLISHER_COST.1);
+        }
         let signs = [relays.has_address(from.ip()), relays.has_mark(mark_of(datagram))];
         let mut pacers = self.relays.iter_mut().zip(signs);
         pacers.any(|(pacer, has_sign)| has_sign && pacer.try_spend(now, RELAY_COST.0, RELAY_COST.1))
@@ -369,6 +379,11 @@ impl<S: Service> Server<S> {
             return if hosted.host.has_expired() { Availability::Open } else { said };
         }
         let mut waiting_list = self.shared.waiting_list();
+        if let Availability::LinkBusy(_) = said {
+            return waiting_list.put_off(moment.now, probe, self.shard);
+        } else if probe.goes_first && said.queueing().is_none() {
+            return said;
+        }
         let is_outranked = waiting_list.ahead_of(moment.now, probe) >= sessions.free_places();
         let lacks_time = sessions.is_strained() || !is_fresh;
         let gap = if is_outranked || matches!(said, Availability::Full(_)) && !lacks_time {
@@ -376,7 +391,7 @@ impl<S: Service> Server<S> {
         } else if lacks_time || self.newcomers.is_full(probe.has_data) {
             self.newcomers.gap()
         } else {
-            waiting_list.invite(moment.now, probe);
+            waiting_list.invite(moment.now, from, probe);
             return said;
         };
         waiting_list.turn_away(moment.now, probe, self.shard, gap)
@@ -430,7 +445,8 @@ impl<S: Service> Server<S> {
             Welcome::Always => false,
             Welcome::IfRoom if self.sessions.is_strained() => true,
             Welcome::IfRoom => {
-                self.sessions.refuses_all() && !self.refusals.try_spend(now, TURN, BURST)
+                self.sessions.would_refuse(now, incoming.remote_address())
+                    && !self.refusals.try_spend(now, TURN, BURST)
             }
             Welcome::Never => true,
         };

@@ -10,10 +10,23 @@ use tidecast_wire::refusal::Refusal;
 use super::connections::Connections;
 use super::identity::Identity;
 use crate::base::moment::Moment;
+use crate::channels::fitness::Fit;
 use crate::channels::shared::FleetView;
 
 /// Whether the edge takes new consoles.
-pub(crate) fn in_service(
+pub(crate) fn takes_newcomers(
+    moment: Moment<'_>,
+    fleet_view: &FleetView,
+    connections: &dyn Connections,
+) -> Result<(), Refusal> {
+    match fleet_view.fitness {
+        Fit::Fully => in_service(moment, fleet_view, connections),
+        Fit::ForItsOwn | Fit::No => Err(Refusal::Draining),
+    }
+}
+
+/// Whether it serves the consoles that it has, and the holders of passes.
+pub(super) fn in_service(
     moment: Moment<'_>,
     fleet_view: &FleetView,
     connections: &dyn Connections,
@@ -29,7 +42,7 @@ pub(super) fn may_be_stale(fleet_view: &FleetView, connections: &dyn Connections
 }
 
 pub(super) fn keeps_members(moment: Moment<'_>, fleet_view: &FleetView) -> Result<(), Refusal> {
-    if fleet_view.draining || fleet_view.unfit {
+    if fleet_view.draining || fleet_view.fitness == Fit::No {
         Err(Refusal::Draining)
     } else if !fleet_view.keeps_members || moment.lease().is_none() {
         Err(Refusal::NoQuorum)

@@ -85,6 +85,7 @@ impl Grants {
     pub fn grant(
         &mut self,
         (channel, sources): (ChannelIndex, &Arc<[IpAddr]>),
+        most_members: u64,
         moment: Moment<'_>,
         shared: &SharedState,
         tell: Tell<'_>,
@@ -96,7 +97,7 @@ impl Grants {
         }
         if self.is_member() {
             self.rotate(moment, KEY_LEAD, tell);
-        } else if shared.stats.members.take_one_of(shared.limits.members) {
+        } else if shared.stats.members.take_one_of(most_members) {
             self.keyed = 0;
             current_and_coming(moment).for_each(|epoch| self.open_epoch(epoch, tell));
             // It joins only once it has these keys, so it need not confirm them.

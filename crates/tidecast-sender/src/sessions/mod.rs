@@ -37,7 +37,7 @@ mod turns;
 mod visits;
 mod waiter;
 
-pub(crate) use admission::in_service;
+pub(crate) use admission::takes_newcomers;
 pub use connections::{Connections, SessionId};
 pub use holders::{Holders, Permit};
 pub use pass_holders::PassAnswer;

@@ -21,7 +21,9 @@ const ENDING: Duration = Duration::from_secs(1);
 pub struct Outage {
     /// Whether the edge had no majority at the last review.
     pub is_on: bool,
-    /// When that was, and when the thread last woke from a pause.
+    /// When that last changed.
+    pub changed: Option<Time>,
+    /// When the last review was, and when the thread last woke from a pause.
     reviewed: Option<Time>,
     woke: Option<Time>,
     /// When it last had no majority, or resumed a console.
@@ -37,7 +39,9 @@ impl Outage {
         if self.reviewed.replace(now).is_some_and(|last| now - last > PAUSE) {
             self.woke = Some(now);
         }
-        self.is_on = service == Err(Refusal::NoQuorum);
+        if std::mem::replace(&mut self.is_on, service == Err(Refusal::NoQuorum)) != self.is_on {
+            self.changed = Some(now);
+        }
         if self.is_on {
             self.last_sign = Some(now);
         }

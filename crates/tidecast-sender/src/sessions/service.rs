@@ -25,7 +25,7 @@ pub trait Service {
     fn availability(&self, _: Moment<'_>, _: (IpAddr, Probe), _: &dyn Connections) -> Availability;
     fn is_strained(&self) -> bool;
     fn free_places(&self) -> u64;
-    fn refuses_all(&self) -> bool;
+    fn would_refuse(&self, now: Time, from: SocketAddr) -> bool;
     fn relays(&self) -> Option<&ListedRelays> {
         None
     }
@@ -107,8 +107,8 @@ impl Service for SessionTable {
         self.free_places()
     }
 
-    fn refuses_all(&self) -> bool {
-        self.refuses_all()
+    fn would_refuse(&self, now: Time, from: SocketAddr) -> bool {
+        self.would_refuse(now, from)
     }
 
     fn relays(&self) -> Option<&ListedRelays> {

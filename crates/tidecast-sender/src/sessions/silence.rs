@@ -48,6 +48,8 @@ pub(super) struct Contact {
     /// When it was asked to move, until it shows that it has stayed. Its silence meanwhile means that it has gone, and
     /// that the packet which said so was shed.
     pub sent_away: Option<Time>,
+    /// Whether the edge's own overload would explain its silence. Many such are no sign of an outage.
+    pub may_have_left: bool,
     /// The interval between reports that it says it keeps.
     expected: Duration,
     told: Time,
@@ -73,6 +75,7 @@ impl Contact {
             shed: 0,
             is_owed_hold,
             sent_away: None,
+            may_have_left: false,
             expected: CALM_REPORTS,
             told,
             held_until,
@@ -218,6 +221,9 @@ impl Silence {
             return Verdict::Close;
         }
         let held = now < contact.held_until;
+        if silent && held && contact.may_have_left {
+            return Verdict::Close;
+        }
         let is_jammed =
             contact.is_link_jammed && (contact.is_deaf || silent || contact.shows_jam(now));
         let outage = std::mem::take(&mut contact.is_owed_hold)

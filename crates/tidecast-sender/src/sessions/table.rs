@@ -24,7 +24,7 @@ use tidecast_wire::refusal::Refusal;
 use tidecast_wire::relay::RelayRequest;
 use tidecast_wire::time::Time;
 
-use super::admission::{afford_handshake, edges, in_service, may_be_stale};
+use super::admission::{afford_handshake, edges, in_service, may_be_stale, takes_newcomers};
 use super::connections::{Connections, SessionId, Tell};
 use super::identity::Identity;
 use super::key_slots::KeySlots;
@@ -171,13 +171,15 @@ impl SessionTable {
     ) -> Availability {
         let now = moment.now;
         let has_room = self.fleet_view.links.has_room_for_handshake(now, address.to_canonical());
-        let refusal = in_service(moment, &self.fleet_view, connections).err();
+        let refusal = takes_newcomers(moment, &self.fleet_view, connections).err();
         if refusal == Some(Refusal::Draining) {
             Availability::Draining
         } else if refusal.is_some() || probe.is_suspended && self.outage.is_ending(now) {
             Availability::NoQuorum
-        } else if self.is_strained() || self.free_places() == 0 || !has_room {
+        } else if !probe.goes_first && (self.is_strained() || self.free_places() == 0) {
             Availability::Full(Duration::ZERO)
+        } else if !has_room {
+            Availability::LinkBusy(Duration::ZERO)
         } else if self.silence.is_total_outage(now) {
             Availability::Congested
         } else {
@@ -198,6 +200,11 @@ impl SessionTable {
     /// Whether any new console would be refused.
     pub fn refuses_all(&self) -> bool {
         self.is_strained() || self.free_places() == 0 || self.outage.is_on
+    }
+
+    /// Whether a console that shook hands from this address would be.
+    pub fn would_refuse(&self, now: Time, from: SocketAddr) -> bool {
+        self.refuses_all() || self.shared.waiting_list().kept_from(now, from) >= self.free_places()
     }
 
     /// The relays in the map.
@@ -271,7 +278,7 @@ impl SessionTable {
             ) => {
                 self.fleet_view = self.shared.fleet_view();
                 // An edge that is alone has only its own wall clock, so it passes no final judgement.
-                in_service(moment, &self.fleet_view, connections)
+                takes_newcomers(moment, &self.fleet_view, connections)
                     .and_then(|()| {
                         Identity::accept((&token, name, grace), moment.catalogue, connections)
                     })

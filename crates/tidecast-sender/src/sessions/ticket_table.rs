@@ -1,6 +1,6 @@
 //! Serves a share of a relay's consoles: checks their tickets, and takes them in turn.
 
-use std::net::IpAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -107,6 +107,10 @@ impl TicketTable {
             lateness: Lateness::default(),
             strain: Strain::None,
         }
+    }
+
+    fn is_full(&self) -> bool {
+        self.is_strained() || self.free_places() == 0
     }
 
     fn most_consoles(&self) -> u64 {
@@ -273,8 +277,8 @@ impl Service for TicketTable {
         self.most_consoles().saturating_sub(self.shared.stats.connections.get())
     }
 
-    fn refuses_all(&self) -> bool {
-        self.is_strained() || self.free_places() == 0
+    fn would_refuse(&self, _: Time, _: SocketAddr) -> bool {
+        self.is_full()
     }
 
     /// Even refusals would take a crowd seconds, and its own consoles would leave meanwhile.
@@ -291,7 +295,7 @@ impl Service for TicketTable {
         _: (IpAddr, Probe),
         _: &dyn Connections,
     ) -> Availability {
-        match self.refuses_all() || !self.lease.covers_new_tickets(at.now) {
+        match self.is_full() || !self.lease.covers_new_tickets(at.now) {
             true => Availability::Full(Duration::ZERO),
             false => Availability::Open,
         }

@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 
 use tempfile::TempDir;
-use tidecast_quic::{Arrival, Connection, ConnectionEvent, Endpoint, Mark};
+use tidecast_quic::{Arrival, Availability, Connection, ConnectionEvent, Endpoint, Mark, Probe};
 use tidecast_sender::{Host, Server, ServerConfig, Strain};
 use tidecast_trust::{EdgeConfig, EdgeSpec, FLEET_SERVER_NAME, FleetDir, FleetSpec};
 use tidecast_wire::catalogue::Catalogue;
@@ -11,11 +11,12 @@ use tidecast_wire::ids::EdgeId;
 use tidecast_wire::key_pass;
 use tidecast_wire::message::{Message, Notice, Request, ToEdge};
 use tidecast_wire::network_map::Relay;
+use tidecast_wire::pass::{Bearer, Pass};
 use tidecast_wire::refusal::Refusal;
 use tidecast_wire::token::Claims;
 
 use crate::relays::{relay, set_relays};
-use crate::test_shard::TestShard;
+use crate::test_shard::{TestShard, Told, console_address};
 use crate::{Edge, address, moment, provider, room_for, title_name};
 
 struct Trusting;
@@ -110,6 +111,15 @@ impl Meeting {
         Self { edge, server, client, connection, from }
     }
 
+    /// The answer to a probe.
+    fn ask(&mut self, from: SocketAddr, probe: Probe) -> Availability {
+        let (Self { edge, server, .. }, mut buffer) = (self, Vec::new());
+        server.handle_datagram(edge.now, from, &probe.to_datagram(), &mut Trusting);
+        server.handle_timeout(moment(edge.now, &edge.catalogue), &mut edge.store, &mut Trusting);
+        while server.poll_transmit(edge.now, &mut buffer).unwrap().to != from {}
+        Availability::from_answer(&buffer).unwrap()
+    }
+
     /// Makes a few round trips under this strain. Returns how the handshake has ended, if it has.
     fn exchange(&mut self, strain: Strain) -> Option<bool> {
         let (Self { edge, server, client, connection, from }, mut buffer) = (self, Vec::new());
@@ -155,6 +165,37 @@ fn an_edge_that_is_out_of_cpu_still_shakes_hands_with_a_relay() {
             |(from, mark)| Meeting::new(&listed, from, mark).exchange(strain) == Some(true);
         assert_eq!(callers.map(connects), [true, true, false], "{strain:?}");
     }
+}
+
+#[test]
+fn a_publisher_is_invited_and_admitted_by_an_edge_with_neither_places_nor_time() {
+    let mut meeting = Meeting::new(&relay(7, 0, 1), address(9), Pass::HANDSHAKE_MARK);
+    meeting.edge.shared.set_room_for(0);
+    assert_eq!(meeting.exchange(Strain::Full), Some(true));
+    let is_invited = [true, false].map(|goes_first| {
+        meeting.ask(address(8), Probe { goes_first, ..Probe::default() }) == Availability::Open
+    });
+    assert_eq!(is_invited, [true, false]);
+
+    let mut shard = TestShard::of(meeting.edge);
+    let bearer = Bearer { holder: "admin".into(), serial: vec![1] }.into();
+    let (console, prefix) = ("admin-1".parse().unwrap(), String::new());
+    let pass = Pass { console, prefix, expires: 100, epoch: 4, bearer };
+    assert_eq!(shard.hello(0, &pass.seal(&shard.edge.catalogue).unwrap()), Told::Offer);
+    assert_eq!(shard.hello(1, "1"), Told::Refused(Refusal::Overloaded));
+}
+
+#[test]
+fn a_free_place_goes_to_a_console_that_has_queued_and_not_to_one_that_shakes_hands_unasked() {
+    let mut meeting = Meeting::new(&relay(7, 0, 1), address(9), [0; 8]);
+    let senior = Probe { waited: std::time::Duration::from_secs(20), ..Probe::default() };
+    meeting.edge.shared.set_room_for(0);
+    assert!(matches!(meeting.ask(console_address(1), senior), Availability::Full(_)));
+    meeting.edge.shared.set_room_for(1);
+    assert_eq!(meeting.ask(console_address(1), senior), Availability::Open);
+    let mut shard = TestShard::of(meeting.edge);
+    assert_eq!(shard.hello(0, "0"), Told::Refused(Refusal::Overloaded));
+    assert_eq!(shard.hello(1, "1"), Told::Offer);
 }
 
 #[test]

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tidecast_sender::faults::Fault;
 use tidecast_wire::ids::EdgeId;
-use tidecast_wire::message::Request;
+use tidecast_wire::message::{Measurements, Request};
 use tidecast_wire::refusal::Refusal;
 
 use crate::fleet::{CHANNELS, Fleet, edge_at};
@@ -222,7 +222,7 @@ fn stutter(fleet: &mut Fleet, edges: &[usize], times: usize) {
 }
 
 #[test]
-fn one_stall_moves_nothing_but_stuttering_moves_channels_and_consoles() {
+fn one_stall_moves_nothing_but_stuttering_moves_channels_and_newcomers() {
     let mut fleet = Fleet::busy(5, 5);
     enrol(&mut fleet, 0);
     let before = fleet.senders();
@@ -230,10 +230,16 @@ fn one_stall_moves_nothing_but_stuttering_moves_channels_and_consoles() {
     assert_eq!(fleet.senders(), before);
     assert!(fleet.edge(0).stats.faults.causes().is_empty());
     stutter(&mut fleet, &[0], 7);
-    assert_eq!((fleet.channels_of(0), refusal(&fleet, 0)), (0, Some(Refusal::Draining)));
+    assert_eq!((fleet.channels_of(0), refusal(&fleet, 0)), (0, None), "its members stay");
     assert!(fleet.edge(0).stats.faults.has(Fault::Stuttering));
+    fleet.shards[0].transcript.told.clear();
+    assert_eq!(fleet.shards[0].hello(99, "newcomer"), Told::Refused(Refusal::Draining));
+    assert_eq!(fleet.edge(0).stats.invitations.get(), 0);
+    let far_to_go = Measurements { missing_blocks: 9999, line_bps: 100_000, ..Default::default() };
+    fleet.shards[0].say(0, Request::Report(far_to_go));
     fleet.longest_gaps.fill(Duration::ZERO);
     stutter(&mut fleet, &[0], 70);
+    assert!(fleet.edge(0).stats.invitations.get() > 0, "if it lasts, they are asked to move");
     assert!(fleet.longest_gap() <= SEAMLESS, "{:?}", fleet.longest_gaps);
 }
 

@@ -487,3 +487,37 @@ fn a_holder_is_kept_to_what_a_new_map_allows_and_is_told_so() {
     assert!(left < LAYERS.len() as u8);
     assert_eq!((orphan.show(), orphan.told_open()), (Some(4), Some(left)));
 }
+
+#[test]
+fn a_pass_lasts_while_any_branch_of_its_token_has_its_title() {
+    let mut shard = TestShard::new(room_for(1));
+    trust(&mut shard, Some(token_key(None)));
+    shard.set_live("patch");
+    let branches = &mut shard.edge.catalogue.branches;
+    branches.insert("beta".parse().unwrap(), branches.values().next().unwrap().clone());
+    let titles = Some(vec!["beta".into(), "live".into()]);
+    shard.transcript.tokens.insert("0", Claims { titles, ..claims("0", 100) });
+    shard.run_until(200);
+    shard.enrol(0);
+    let mut holder = Holder::of(&shard);
+    let is_served = [(); 2].map(|()| {
+        shard.edge.catalogue.branches.pop_first();
+        holder.show(&mut shard, Errand::News, &[]).is_some()
+    });
+    assert_eq!(is_served, [true, false]);
+}
+
+#[test]
+fn a_limit_on_members_keeps_out_only_a_holder_that_is_none_yet() {
+    let Orphan { mut shard, mut holder, .. } = Orphan::new(None);
+    let catalogue = shard.edge.catalogue;
+    shard = TestShard::new(tidecast_sender::Limits { members: 0, connections: 1 });
+    shard.edge.catalogue = catalogue;
+    shard.run_until(15_000);
+    let joins = [0, 1000].map(|channel_packets| {
+        let measured = Measurements { missing_blocks: 1, channel_packets, ..Default::default() };
+        let answer = holder.show(&mut shard, Errand::Join, &[Request::Report(measured)]);
+        !answer.unwrap().keys.is_empty()
+    });
+    assert_eq!(joins, [false, true]);
+}

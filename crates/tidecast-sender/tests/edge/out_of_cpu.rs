@@ -201,3 +201,18 @@ fn it_still_lets_its_own_members_join_and_those_of_another_edge() {
     assert!([0, 2].iter().all(|id| !shard.say(*id, Request::Join(0)).contains(&Told::JoinRefused)));
     assert_eq!(shard.edge.stats.members.get(), 2);
 }
+
+#[test]
+fn a_crowd_that_left_unheard_during_an_overload_is_not_kept_as_in_an_outage() {
+    let places_taken = |strain| {
+        let mut shard = TestShard::new(room_for(40));
+        (0..80).step_by(2).for_each(|id| shard.enrol(id));
+        shard.consoles = 0;
+        shard.session_tables[0].set_strain(strain);
+        shard.run_until(20_000);
+        shard.session_tables[0].set_strain(Strain::None);
+        shard.run_until(31_000);
+        shard.edge.stats.connections.get()
+    };
+    assert_eq!([Strain::Swamped, Strain::None].map(places_taken), [0, 40]);
+}

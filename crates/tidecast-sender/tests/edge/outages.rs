@@ -99,3 +99,17 @@ fn an_edge_that_wakes_from_a_long_pause_gives_up_the_blocks_that_it_had_queued()
     });
     assert_eq!(dropped, [0, 1]);
 }
+
+#[test]
+fn consoles_that_left_during_an_outage_jam_no_link() {
+    let jams = |has_outage| {
+        let mut shard = TestShard::new(room_for(20));
+        (0..20).for_each(|id| shard.enrol(id));
+        shard.transcript.is_stale = has_outage;
+        shard.run_until(3000);
+        (shard.transcript.is_stale, shard.transcript.is_deaf) = (false, true);
+        shard.run_until(6000);
+        shard.transcript.statuses.values().any(|status| status.jammed)
+    };
+    assert_eq!([true, false].map(jams), [false, true]);
+}

@@ -549,3 +549,15 @@ fn one_relays_key_reports_on_eight_connections_at_most() {
     let answered = (0..10).filter(|&connection| !report(&mut shard, connection, 0).is_empty());
     assert_eq!(Vec::from_iter(answered), Vec::from_iter(2..10));
 }
+
+#[test]
+fn a_full_edge_gives_a_relays_fill_a_place_and_a_channel() {
+    let mut shard = TestShard::new(room_for(1));
+    set_relays(&mut shard.edge, vec![relay(0, 0, 1)]);
+    shard.run_until(200);
+    shard.enrol(0);
+    shard.session_tables[1].set_strain(tidecast_sender::Strain::Full);
+    assert_eq!(shard.hello(1, &key_and_credential(0).1), Told::Offer);
+    assert_eq!(shard.say(1, Request::Join(0)), [Told::Key(1), Told::Key(2)]);
+    assert_eq!(shard.hello(2, "2"), Told::Refused(Refusal::Overloaded));
+}

@@ -283,3 +283,16 @@ fn a_revoked_console_is_told_so_though_its_token_has_expired_or_is_for_other_tit
         assert_eq!(shard.hello(0, "0"), Told::Refused(Refusal::Revoked));
     }
 }
+
+#[test]
+fn a_renewal_that_an_edge_could_not_judge_counts_before_the_old_token_when_its_majority_returns() {
+    let mut shard = member();
+    shard.run_until(2000);
+    shard.transcript.is_stale = true;
+    // No edge takes this for a token until it has learnt of its key.
+    let unknown = Request::RenewToken(String::new());
+    assert_eq!(shard.say(0, unknown), [Told::Refused(Refusal::NoQuorum)]);
+    shard.transcript.tokens.insert("", claims());
+    (shard.transcript.is_stale, shard.transcript.wall_clock) = (false, 101);
+    assert_eq!(shard.run_until(15_000), [(0, Told::Key(3))]);
+}

@@ -29,9 +29,7 @@ impl Refusals {
     /// An edge has sent a console a datagram, which may answer a probe.
     pub fn sent(&mut self, console: usize, datagram: &[u8]) {
         let Some(said) = Availability::from_answer(datagram) else { return };
-        if let Availability::Full(wait) = said {
-            self.0.push((console, Refusal::Overloaded, wait));
-        }
+        self.0.extend(said.queueing().map(|(reason, wait)| (console, reason, wait)));
         self.0.extend(said.outage().map(|reason| (console, reason, Availability::OUTAGE_WAIT)));
     }
 

@@ -353,3 +353,31 @@ fn a_holder_that_finishes_is_counted_once() {
     let outcome = run(&Scenario { length: 7_000_000, ..takeover(6) }, false).unwrap();
     assert_eq!(outcome.counted, CONSOLES as u64);
 }
+
+#[test]
+fn homes_that_block_udp_show_their_passes_through_tunnels() {
+    for (edge, second) in [(0, 20), (1, 23), (2, 27)] {
+        let wall = |home| from(0, Trouble::BlockUdp(home, Firewall::Outgoing));
+        let death = from(second, Trouble::KillEdges(vec![edge], Disk::Kept));
+        let faults = (0..CONSOLES).map(wall).chain([death]).collect();
+        let mode = Mode::Measured { until: Duration::from_secs(75) };
+        let mut it = Scenario { https: true, edges: 3, faults, mode, ..calm() };
+        it.limits.connections = CONSOLES as u64 / 3;
+        let outcome = run(&it, false).unwrap();
+        assert_eq!(outcome.missed_a_key, [0; 0], "without edge {edge}");
+        assert!(keys_by_pass(&outcome) >= 16, "without edge {edge}");
+    }
+}
+
+#[test]
+fn a_hash_list_of_many_pieces_comes_by_a_pass_while_the_dead_connection_lasts() {
+    let mode = Mode::Measured { until: Duration::from_secs(60) };
+    let [usual, orphans] = [calm(), takeover(3)].map(|fleet| {
+        let mut it = Scenario { length: 45_000_000, mode, ..fleet };
+        it.provider.fastest_line_bps = 20_000_000;
+        it.customers.iter_mut().for_each(|customer| customer.rate_bps = 20_000_000);
+        let took = run(&it, false).unwrap().took;
+        took.into_iter().map(|took| took.unwrap_or(Duration::MAX)).max().unwrap()
+    });
+    assert!(orphans < usual + Duration::from_secs(5), "{orphans:?} against {usual:?}");
+}

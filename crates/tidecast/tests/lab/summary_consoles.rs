@@ -97,3 +97,32 @@ fn a_summarised_link_holds_its_own_consoles_back_and_no_others() {
     let carried = lab.figure("links.node.multicast_bytes") / f64::from(12 << 20);
     assert!((3.0..9.0).contains(&carried), "a link carries its title once, and not for each home");
 }
+
+/// The cores on which a process may run, as the kernel lists them.
+fn cores_of(process: &str) -> Option<String> {
+    let status = std::fs::read_to_string(format!("/proc/{process}/status")).ok()?;
+    status.lines().find_map(|line| Some(line.strip_prefix("Cpus_allowed_list:")?.trim().into()))
+}
+
+#[test]
+fn a_confined_edge_has_a_core_of_its_own_or_the_verdict_says_that_it_lacked_one() {
+    let confine = events(&["at = '0s'; do = 'confine'; edge = 'all'; cores = 1"]);
+    let lab = Lab::new(&format!("{}whole = 0\n{confine}", small_scenario(1, "6MiB", "60s")));
+    let (all, mut seen) = (cores_of("self").unwrap(), std::collections::BTreeMap::new());
+    let mut run = lab.command("run scenario.toml --out out").spawn().unwrap();
+    while run.try_wait().unwrap().is_none() {
+        let children = std::fs::read_to_string(format!("/proc/{0}/task/{0}/children", run.id()));
+        for child in children.unwrap_or_default().split_whitespace() {
+            let name = std::fs::read_to_string(format!("/proc/{child}/comm")).ok();
+            seen.extend(name.zip(cores_of(child)));
+        }
+        std::thread::sleep(std::time::Duration::from_millis(50));
+    }
+    let first = |cores: &str| cores.split([',', '-']).next().unwrap().to_owned();
+    assert_eq!(seen["lab-edge\n"], first(&all));
+    let is_shared = first(&seen["lab-fabric\n"]) == first(&all);
+    let has_caveat = std::fs::read_to_string(lab.path("out/report.json")).unwrap();
+    let has_caveat = has_caveat.contains("Confined edges shared their cores");
+    let cores = rustix::thread::sched_getaffinity(None).unwrap().count();
+    assert_eq!([is_shared, has_caveat], [cores < 3; 2]);
+}

@@ -90,6 +90,8 @@ pub struct Dialer {
     pub has_data: bool,
     /// Whether its edge has no majority, and is keeping its connection.
     pub is_suspended: bool,
+    /// Whether it is a relay or a publisher.
+    pub goes_first: bool,
     /// The last edge to say that it was full.
     last_full: Option<usize>,
     /// The last edge to answer a probe, and when.
@@ -153,6 +155,7 @@ impl Dialer {
             doubts_fleet: false,
             has_data: false,
             is_suspended: false,
+            goes_first: false,
             last_full: None,
             last_answer,
             persists: false,
@@ -232,8 +235,9 @@ impl Dialer {
 
     /// What it would say of itself in a datagram that is not to get it a turn.
     pub fn standing(&self, now: Time) -> Probe {
-        let Self { has_data, is_suspended, .. } = *self;
-        Probe { has_data, is_suspended, has_turn: true, waited: self.turn.waited(now) }
+        let Self { has_data, is_suspended, goes_first, .. } = *self;
+        let waited = self.turn.waited(now);
+        Probe { has_data, is_suspended, has_turn: true, goes_first, knows_busy_links: true, waited }
     }
 
     /// What to say in a probe that [`Self::dial`] has called for.
@@ -386,7 +390,7 @@ impl Dialer {
             search.rest_until(self.turn.rests_until().unwrap_or(now).max(now + rest));
             return Some(rest);
         }
-        if let Availability::Full(named) = availability {
+        if let Some((_, named)) = availability.queueing() {
             // Other edges are asked at once the first time, as one full edge says little of them.
             (self.is_queueing, search.asks_from, search.invited) = (true, now, None);
             self.was_crowded_out |= self.is_path_full || is_back;

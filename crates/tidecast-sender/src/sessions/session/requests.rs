@@ -125,12 +125,16 @@ impl Session {
         let is_open = self.attachment.opening()[usize::from(channel)] > 0;
         // Each member adds a deadline. Refusing those of a dead edge would only make a flood of unicast.
         let is_first = !self.grants.has_ever_joined() && self.progress.earlier.is_none();
-        self.fetches.is_rationed = is_open && is_first && context.strain >= Strain::Full;
+        let goes_first = self.identity.is_early();
+        self.fetches.is_rationed =
+            is_open && is_first && !goes_first && context.strain >= Strain::Full;
+        let most_members = if goes_first { u64::MAX } else { shared.limits.members };
         let granted = is_open
             && !self.fetches.is_rationed
             && self.joins.try_spend(moment.now, JOIN_COST, BURST)
             && fleet_view.sources.get(&title.id()).is_some_and(|sources| {
-                self.grants.grant((channel, sources.of(channel, self.stack)), moment, shared, tell)
+                let channel = (channel, sources.of(channel, self.stack));
+                self.grants.grant(channel, most_members, moment, shared, tell)
             });
         if granted {
             self.follow_keys(context, tell);

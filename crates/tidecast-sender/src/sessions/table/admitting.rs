@@ -9,7 +9,8 @@ use tidecast_wire::refusal::Refusal;
 use super::{Entry, SessionTable, address_of};
 use crate::base::blocks::Blocks;
 use crate::base::moment::Moment;
-use crate::base::places::Place;
+use crate::base::places::{CONNECTIONS_PER_IDENTITY, Place};
+use crate::base::tuning::PUBLISHERS_PLACES;
 use crate::links::DownloadId;
 use crate::sessions::admission::{in_service, inside, released, standing};
 use crate::sessions::connections::{Connections, SessionId};
@@ -46,7 +47,8 @@ impl SessionTable {
     ) -> Result<(), Refusal> {
         inside(moment, &identity, address_of(session_id, connections))?;
         let shared = &*self.shared;
-        let room = (&shared.stats.connections, shared.most_connections());
+        let from = connections.address(session_id);
+        let room = (&shared.stats.connections, self.most_places(moment, &identity, from));
         match self.title_for(moment, &identity, blocks, connections) {
             Ok(title) => {
                 let place =
@@ -68,6 +70,22 @@ impl SessionTable {
                 self.review(moment, session_id, blocks, connections)
             }
             Err(reason) => Err(reason),
+        }
+    }
+
+    /// With how many places taken the edge refuses this caller. Relays and publishers never queue behind consoles.
+    fn most_places(&self, moment: Moment<'_>, who: &Identity, from: Option<SocketAddr>) -> u64 {
+        let most = self.shared.most_connections();
+        if who.is_relay() {
+            // The map has only so many, and each may have only a few connections.
+            u64::MAX
+        } else if who.is_early() {
+            let relays = moment.catalogue.network.as_ref().map_or(0, |map| map.relays().len());
+            most.saturating_add(PUBLISHERS_PLACES + (relays * CONNECTIONS_PER_IDENTITY) as u64)
+        } else {
+            let kept =
+                from.map_or(0, |from| self.shared.waiting_list().kept_from(moment.now, from));
+            most.saturating_sub(kept)
         }
     }
 

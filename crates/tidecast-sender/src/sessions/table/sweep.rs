@@ -12,6 +12,7 @@ use crate::base::blocks::Blocks;
 use crate::base::moment::Moment;
 use crate::base::tuning::{HOLD, LONG_ABSENCE, SLOWEST_SWEEP, SWEEP, SWEPT_AT_ONCE, TURNS_AT_ONCE};
 use crate::channels::Urgency;
+use crate::channels::fitness::Fit;
 use crate::sessions::admission::{in_service, may_be_stale};
 use crate::sessions::connections::{Connections, SessionId, Tell};
 use crate::sessions::session::Context;
@@ -82,7 +83,10 @@ impl SessionTable {
         let most = SWEPT_AT_ONCE.max(std::mem::take(&mut self.overdue));
         let count = if self.has_backlog { self.unswept.min(most) } else { self.unswept };
         self.unswept -= count;
-        self.overload.note(moment.now, self.is_strained());
+        self.overload.note(moment.now, self.is_strained() || self.fleet_view.fitness < Fit::Fully);
+        if self.strain == Strain::Swamped {
+            self.overload.note_swamped(moment.now);
+        }
         let time = connections.time_of_day();
         let mut due = Vec::new();
         for _ in 0..count {
@@ -221,8 +225,11 @@ impl SessionTable {
         Ok(())
     }
 
-    fn is_deaf(&self, now: Time, session_id: SessionId, connections: &dyn Connections) -> bool {
-        !self.overload.doubts_deafness(now) && connections.is_deaf(session_id, now)
+    fn is_deaf(&self, now: Time, session_id: SessionId, connections: &mut dyn Connections) -> bool {
+        // One that has not been heard since an outage began or ended may have left during it.
+        !self.overload.doubts_deafness(now)
+            && connections.is_deaf(session_id, now)
+            && self.outage.changed.is_none_or(|at| connections.last_heard(session_id) >= at)
     }
 
     fn review_contact(
@@ -246,6 +253,7 @@ impl SessionTable {
         {
             session.contact.note_flood_of_data(now);
         }
+        session.contact.may_have_left = self.overload.may_hide_leaving(now, session.contact.heard);
         let verdict = self.silence.review(now, session_id, &mut session.contact);
         if now < session.contact.jammed_until {
             connections.expect_silence(session_id, session.contact.jammed_until);
