@@ -56,7 +56,7 @@ impl Exporter<'_> {
         let spool = Spool::new(&parent).with_context(|| cant_write(&parent))?;
         let made = spool.path().join("bundle");
         let (index, patches) = match catalogue.build(name) {
-            Some(_) => (export.bundle(name)?.index, None),
+            Some(_) => (self.mend((&build, &product), spool.path(), report)?, None),
             None => {
                 build.check_names()?;
                 let (release, patches) =
@@ -147,6 +147,7 @@ impl Exporter<'_> {
             });
             return Ok(());
         };
+        self.export.remove_damaged_copies(name)?;
         let was_withdrawn = std::mem::take(&mut entry.is_withdrawn);
         let is_to_wait = self.choices.hold || self.release_at > Some(crate::titles::own_time());
         match (entry.release, asked) {
@@ -162,6 +163,21 @@ impl Exporter<'_> {
             (catalogue::Release::Done, _) | (_, None) => Ok(()),
             (_, Some(asked)) => catalogue.reschedule(name, asked),
         }
+    }
+
+    /// Makes again any part that has rotted of a build that was published before, and returns its index.
+    fn mend(&self, build: (&Build, &Product), spool: &Path, report: Report) -> Result<Index> {
+        let bundle = self.export.bundle(self.name)?;
+        let damaged = bundle.damaged_parts();
+        if !damaged.is_empty() && !self.choices.dry_run {
+            let mut earlier = self.export.catalogue()?;
+            let place = earlier.builds.iter().position(|it| it.name == *self.name);
+            earlier.builds.truncate(place.unwrap_or_default());
+            let (release, _) = self.pack(build, &earlier, spool, report)?;
+            bundle.mend(&damaged, release.parts())?;
+            note!("Mended the bundle of {}, which was damaged", self.name);
+        }
+        Ok(bundle.index)
     }
 
     fn pack<'a>(

@@ -16,6 +16,7 @@ pub mod bundle;
 pub mod catalogue;
 mod clearing;
 mod last_step;
+mod mending;
 pub mod public;
 pub mod steps;
 

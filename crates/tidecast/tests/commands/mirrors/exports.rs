@@ -258,3 +258,23 @@ fn a_branch_file_lists_the_branches_whose_refusal_may_cover_it() {
     let expected = [vec![beta], vec![beta, live], vec![], vec![]];
     assert_eq!(["live", "two", "one", "other"].map(peers), expected);
 }
+
+#[test]
+fn publishing_again_mends_every_file_of_a_bundle_and_of_its_public_copy() {
+    let work = &Workdir::new();
+    work.run(&export_small(work, "one", ""));
+    let publish = export_small(work, "two", "");
+    work.run(&publish);
+    work.run(&export_small(work, "three", ""));
+    work.tool("cp", &["-a", "x", "sound"]);
+    for folder in ["private/bundles/two", "public/titles/two"] {
+        for file in files_in(work, &format!("x/{folder}")).iter().filter(|it| *it != "index") {
+            let path = work.path("x").join(folder).join(file);
+            fs::write(&path, vec![7; fs::read(&path).unwrap().len()]).unwrap();
+        }
+    }
+    work.run(&publish);
+    for folder in ["private/bundles", "public/titles"] {
+        work.tool("diff", &["-r", &format!("x/{folder}"), &format!("sound/{folder}")]);
+    }
+}
