@@ -2,17 +2,18 @@
 //!
 //! Credentials never leave the server that they were given for, and no error repeats a URL, which may be signed.
 
+mod proxies;
 mod sigpipe;
 mod tunnel;
 
-use std::env;
 use std::error::Error as StdError;
 use std::io::{self, Read};
 use std::net::IpAddr;
-use std::time::Duration;
+use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::time::{Duration, SystemTime};
 
 use bytes::{Buf, Bytes};
-use http::Uri;
+use headers::{Date, Header, HeaderMapExt};
 pub use http::{HeaderMap, StatusCode, header};
 pub use reqwest::Url;
 use reqwest::redirect::Policy;
@@ -22,6 +23,7 @@ use rustls::pki_types::pem::PemObject;
 use tokio::runtime::{Builder, Runtime};
 use tokio::time::timeout;
 
+use crate::proxies::check_proxy;
 use crate::sigpipe::Shield;
 use crate::tunnel::{Tunnel, proxy_for};
 
@@ -29,10 +31,20 @@ const MAX_REDIRECTS: usize = 10;
 
 /// A pool of connections. It has no thread, and works only while a caller is in [`Self::block_on`].
 pub struct Client {
-    direct: reqwest::Client,
+    pool: Mutex<Option<Pool>>,
+    /// The address that it connects from, if it has one of its own.
+    own: Option<IpAddr>,
     authorities: Authorities,
     /// `None` only while it is dropped.
     runtime: Option<Runtime>,
+}
+
+struct Pool {
+    client: reqwest::Client,
+    /// How long a new connection may take. A name's addresses share that time, so a dead one leaves some to the next.
+    patience: Duration,
+    /// Why the system's authorities could not be loaded, if so. Plain HTTP needs none.
+    no_authorities: Option<String>,
 }
 
 /// Who may vouch for servers. By default, the system's authorities do.
@@ -112,21 +124,24 @@ impl Client {
         Self::bound_to(None, authorities)
     }
 
-    /// The same, but it connects from an address of its own, and so only within that family.
+    /// The same, but it connects from an address of its own, so only within that family and through no proxy.
     pub fn bound_to(own: Option<IpAddr>, authorities: Authorities) -> Result<Self, Error> {
-        check_proxies()?;
-        let direct = authorities.builder()?.local_address(own).build().map_err(unusable)?;
         // A thread that has looked up a name must not outlast a library that is unloaded.
         let mut runtime = Builder::new_current_thread();
         let runtime =
             runtime.enable_all().thread_keep_alive(Duration::ZERO).build().map_err(unusable)?;
-        Ok(Self { direct, authorities, runtime: Some(runtime) })
+        Ok(Self { pool: Mutex::default(), own, authorities, runtime: Some(runtime) })
     }
 
     /// Waits for `work`, and meanwhile runs the connections and any tasks that were spawned on them.
     pub fn block_on<T>(&self, work: impl Future<Output = T>) -> T {
         let _shield = Shield::raise();
         self.runtime.as_ref().expect("it is not being dropped").block_on(work)
+    }
+
+    /// Has later requests look their server's name up again, and make new connections.
+    pub fn reconnect(&self) {
+        *self.pool() = None;
     }
 
     /// Gives the first response that is no redirection.
@@ -137,6 +152,9 @@ impl Client {
             let mut headers = headers.clone();
             if url.origin() == first.origin() {
                 headers.extend(credentials.clone());
+                if url.query().is_none() {
+                    url.set_query(first.query());
+                }
                 if url.username().is_empty() {
                     _ = url.set_username(first.username()).and(url.set_password(first.password()));
                 }
@@ -158,20 +176,59 @@ impl Client {
         headers: HeaderMap,
         patience: Duration,
     ) -> Result<Response, Error> {
-        let tunnel = proxy_for(&url).map(|proxy| Tunnel::open(&url, &proxy, &self.authorities.0));
+        let may_use_proxy = self.own.is_none();
+        if may_use_proxy {
+            check_proxy(&url)?;
+        }
+        let proxy = proxy_for(&url).filter(|_| may_use_proxy);
+        let tunnel = proxy.map(|proxy| Tunnel::open(&url, &proxy, &self.authorities.0));
         let tunnel = tunnel.transpose().map_err(|cause| unusable(&*cause))?;
         let client = match &tunnel {
             Some(tunnel) => {
                 let builder = self.authorities.builder()?.unix_socket(tunnel.socket());
                 builder.build().map_err(unusable)?
             }
-            None => self.direct.clone(),
+            None => self.pool_for(&url, patience)?,
         };
         let sent = timeout(patience, client.get(url).headers(headers).send()).await;
         let inner = sent.map_err(|_| Error::Silent)?.map_err(|error| {
             tunnel.as_ref().and_then(Tunnel::failure).unwrap_or_else(|| unanswered(error))
         })?;
         Ok(Response { inner, patience, _tunnel: tunnel })
+    }
+
+    fn pool_for(&self, url: &Url, patience: Duration) -> Result<reqwest::Client, Error> {
+        let mut kept = self.pool();
+        let pool = match kept.take().filter(|pool| pool.patience >= patience) {
+            Some(pool) => pool,
+            None => self.new_pool(patience)?,
+        };
+        match &pool.no_authorities {
+            Some(why) if url.scheme() == "https" => Err(Error::Certificate(why.clone())),
+            _ => Ok(kept.insert(pool).client.clone()),
+        }
+    }
+
+    fn new_pool(&self, patience: Duration) -> Result<Pool, Error> {
+        let builder = || {
+            let builder = self.authorities.builder()?.connect_timeout(patience);
+            Ok(if self.own.is_some() {
+                builder.local_address(self.own).no_proxy()
+            } else {
+                builder
+            })
+        };
+        let (client, no_authorities) = match builder()?.build() {
+            Err(why) if self.authorities.0.is_empty() => {
+                (builder()?.tls_certs_only([]).build(), Some(causes(&why)))
+            }
+            built => (built, None),
+        };
+        Ok(Pool { client: client.map_err(unusable)?, patience, no_authorities })
+    }
+
+    fn pool(&self) -> MutexGuard<'_, Option<Pool>> {
+        self.pool.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }
 
@@ -203,6 +260,16 @@ impl Response {
         self.inner.content_length()
     }
 
+    /// How long the server asks to be left alone, in seconds or by a date (RFC 9110, section 10.2.3).
+    pub fn retry_after(&self) -> Option<Duration> {
+        let value = self.headers().get(header::RETRY_AFTER)?;
+        if let Ok(seconds) = value.to_str().ok()?.trim().parse() {
+            return Some(Duration::from_secs(seconds));
+        }
+        let now = self.headers().typed_get::<Date>().map_or_else(SystemTime::now, Into::into);
+        SystemTime::from(Date::decode(&mut [value].into_iter()).ok()?).duration_since(now).ok()
+    }
+
     /// The next bytes of the body, or `None` at its end.
     pub async fn chunk(&mut self) -> Result<Option<Bytes>, Error> {
         let chunk = timeout(self.patience, self.inner.chunk()).await.map_err(|_| Error::Silent)?;
@@ -217,7 +284,8 @@ impl Response {
     fn redirection(&self) -> Option<Url> {
         let is_redirect = matches!(self.status().as_u16(), 301..=303 | 307 | 308);
         let location = self.headers().get(header::LOCATION).filter(|_| is_redirect)?;
-        self.url().join(location.to_str().ok()?).ok()
+        // nginx sends a path's letters as they are, though the field should be ASCII.
+        self.url().join(str::from_utf8(location.as_bytes()).ok()?).ok()
     }
 }
 
@@ -238,6 +306,9 @@ fn unanswered(error: reqwest::Error) -> Error {
     if error.is_builder() {
         return Error::Redirect;
     }
+    if error.is_timeout() {
+        return Error::Silent;
+    }
     let text = causes(&error.without_url());
     // The TLS library's error is wrapped where it can't be told by its type.
     if text.contains("certificate") { Error::Certificate(text) } else { Error::Connection(text) }
@@ -250,21 +321,4 @@ fn unusable(error: impl StdError) -> Error {
 fn causes(error: &dyn StdError) -> String {
     let chain = std::iter::successors(Some(error), |&error| error.source());
     Vec::from_iter(chain.map(ToString::to_string)).join(": ")
-}
-
-/// reqwest ignores a proxy that it can't read, and would connect directly.
-fn check_proxies() -> Result<(), Error> {
-    let names = ["HTTPS_PROXY", "HTTP_PROXY", "ALL_PROXY"];
-    for name in names.into_iter().flat_map(|name| [name.to_owned(), name.to_lowercase()]) {
-        let value = env::var_os(&name).unwrap_or_default();
-        let is_usable = Uri::try_from(value.as_encoded_bytes()).is_ok_and(|proxy| {
-            proxy.host().is_some() && matches!(proxy.scheme_str(), None | Some("http" | "https"))
-        });
-        if !value.is_empty() && !is_usable {
-            return Err(Error::Setup(format!(
-                "{name} is not an http:// or https:// URL. Percent-encode any marks in its user and password"
-            )));
-        }
-    }
-    Ok(())
 }

@@ -120,6 +120,6 @@ fn to_proxy(
     Ok(builder.https_or_http().enable_http1().build())
 }
 
-fn origin(url: &Url) -> Option<Uri> {
+pub fn origin(url: &Url) -> Option<Uri> {
     url.origin().ascii_serialization().parse().ok()
 }

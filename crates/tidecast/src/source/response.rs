@@ -2,7 +2,7 @@
 
 use std::time::{Duration, SystemTime};
 
-use headers::{ContentRange, Date, Header, HeaderMapExt, LastModified};
+use headers::{ContentRange, Date, HeaderMapExt, LastModified};
 use tidecast_http::Response;
 use tidecast_http::header::{self, HeaderName};
 
@@ -38,13 +38,6 @@ impl Head {
         let bytes = range.as_ref().and_then(ContentRange::bytes_range);
         let length = range.map_or(response.content_length(), |range| range.bytes_len());
         let media_type = text(header::CONTENT_TYPE).unwrap_or_default().to_ascii_lowercase();
-        let until = |value| {
-            let date = SystemTime::from(Date::decode(&mut [value].into_iter()).ok()?);
-            date.duration_since(now.unwrap_or_else(SystemTime::now)).ok()
-        };
-        let seconds = text(header::RETRY_AFTER).and_then(|text| text.parse().ok());
-        let retry_after =
-            seconds.map(Duration::from_secs).or_else(|| until(headers.get(header::RETRY_AFTER)?));
         Self {
             resource: format!("{}{}", url.origin().ascii_serialization(), url.path()),
             entity_tag: text(header::ETAG),
@@ -57,7 +50,7 @@ impl Head {
                 && bytes.is_none_or(|(first, last)| first > 0 || last.checked_add(1) != length),
             coding: text(header::CONTENT_ENCODING).filter(|coding| coding != "identity"),
             media_type: media_type.split(';').next().unwrap_or_default().trim().to_owned(),
-            retry_after,
+            retry_after: response.retry_after(),
         }
     }
 

@@ -309,7 +309,9 @@ fn a_proxy_that_cannot_be_read_is_not_gone_round() {
     for proxy in ["http://CORP\\ana:SECRET@127.0.0.1:1", "http://127.0.0.1:1 ", "ftp://127.0.0.1:1"]
     {
         server.answer("404 Not Found\r\nContent-Length: 0", b"");
-        let mut publish = work.spawn(work.command(&server.publish("a")).env("HTTPS_PROXY", proxy));
+        let mut publish = work.command(&server.publish("a"));
+        publish.env_remove("no_proxy").env_remove("NO_PROXY").env("HTTPS_PROXY", proxy);
+        let mut publish = work.spawn(&mut publish);
         let (status, printed) = (publish.end(), publish.printed());
         assert!(!status.success() && printed.contains("HTTPS_PROXY is not"), "{printed}");
         assert!(!printed.contains("SECRET") && server.requests.try_recv().is_err());
