@@ -188,6 +188,8 @@ impl Control {
         // A sink that is opened again has a new client, which knows nothing until then.
         if progress.total_bytes > 0 {
             shared.progress = progress.after(shared.before_turn);
+        } else if progress.hash_bytes > 0 {
+            shared.progress.hash_bytes = progress.after(shared.before_turn).hash_bytes;
         }
         shared.waiting_for_sink = waiting_for_sink;
         let forgotten = std::mem::take(&mut shared.wishes.forgotten);

@@ -419,7 +419,19 @@ impl Download {
         let mirror = order.mirror.as_ref().expect("no download turns to a mirror that it lacks");
         let (name, part, is_pinned) = (&order.name, order.part, order.is_pinned);
         let (goal, only_looks) = (self.goal.as_ref(), *only_looks);
-        Wanted { mirror, name, part, goal, is_pinned, only_looks, settings, control, line }
+        let has_fleet = order.profile.is_some();
+        Wanted {
+            mirror,
+            name,
+            part,
+            goal,
+            is_pinned,
+            only_looks,
+            has_fleet,
+            settings,
+            control,
+            line,
+        }
     }
 
     fn fetch_from_fleet(

@@ -259,6 +259,9 @@ pub enum MirrorFault {
     /// The branch file has expired by the console's clock, or is older than one that this process has seen.
     #[error("the mirror's branch file is out of date, or this machine's clock is wrong")]
     Stale,
+    /// Its key or the environment's proxy is wrong, and the log says which. With no fleet, that ends the install.
+    #[error("the mirror can't be used, as its key or the proxy for it is wrong")]
+    Unusable,
 }
 
 /// The likeliest reason that multicast does not arrive while unicast does.

@@ -54,6 +54,8 @@ pub struct Fallback {
     bar: Option<Refusal>,
     /// When the bar ends, if it is a full fleet's.
     full_until: Time,
+    /// Whether the console needs an answer that only an edge can give.
+    needs_fleet: bool,
     state: State,
     rng: SmallRng,
 }
@@ -106,16 +108,24 @@ impl Fallback {
             given: None,
             bar: None,
             full_until: Time::default(),
+            needs_fleet: false,
             state: State::Served,
             rng,
         }
+    }
+
+    /// Replaces the allowance that holds while no edge has lately given one.
+    pub fn set_newcomers_allowance(&mut self, newcomer: Allowance) {
+        self.newcomer = newcomer;
     }
 
     /// Takes in an event of a download from the fleet, or of a check.
     pub fn hear(&mut self, now: Time, event: &Event) {
         use Wait::*;
         match *event {
-            Event::Offered => (self.bar, self.state) = (None, State::Served),
+            Event::Offered => {
+                (self.bar, self.needs_fleet, self.state) = (None, false, State::Served)
+            }
             Event::Allowance(allowance) => {
                 let earlier = self.allowance_at(now).map(|it| it.allowance.rate_bps);
                 let earlier_bps = earlier.unwrap_or(u64::MAX);
@@ -144,6 +154,12 @@ impl Fallback {
         self.note_life();
     }
 
+    /// Keeps the console from its mirror until an edge has offered it a title.
+    pub fn await_fleet(&mut self) {
+        self.needs_fleet = true;
+        self.note_life();
+    }
+
     /// The refusal that keeps it from its mirror. Store it, for [`Self::recall`].
     pub fn bar(&self) -> Option<Refusal> {
         self.bar
@@ -163,7 +179,7 @@ impl Fallback {
                 self.note_life()
             }
             State::Waiting { turn_at, rate_bps, .. }
-                if now >= turn_at && rate_bps > 0 && self.bar.is_none() =>
+                if now >= turn_at && rate_bps > 0 && self.bar.is_none() && !self.needs_fleet =>
             {
                 self.rest(now, rate_bps)
             }

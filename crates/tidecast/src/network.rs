@@ -93,7 +93,10 @@ fn print_profile(fleet: &FleetOption, mut prefixes: Vec<Prefix>) -> Result<()> {
         );
     }
     let mut profile = fleet.open()?.console_profile();
-    (profile.prefixes, profile.outage) = (Prefix::aggregate(&prefixes), Some(Default::default()));
+    // None is merged into another, since its length decides between providers.
+    prefixes.sort();
+    prefixes.dedup();
+    (profile.prefixes, profile.outage) = (prefixes, Some(Default::default()));
     Ok(say!("{}", toml::to_string_pretty(&profile)?.trim_end())?)
 }
 

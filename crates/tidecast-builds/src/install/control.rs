@@ -160,6 +160,12 @@ impl InstallControl {
         shared.is_redirected && !shared.is_cancelled && !tidecast_threads::halt::is_on()
     }
 
+    /// Whether anything has cancelled them.
+    pub(super) fn is_ending(&self) -> bool {
+        let shared = self.shared();
+        shared.is_redirected || shared.is_cancelled || tidecast_threads::halt::is_on()
+    }
+
     pub(super) fn begin_again(&self) {
         self.change(|shared| (shared.is_redirected, shared.origin) = (false, Origin::Fleet));
     }

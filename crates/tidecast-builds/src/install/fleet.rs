@@ -50,6 +50,8 @@ pub struct Fleet<'a> {
     pub follows_branch: bool,
     /// It has one once it has an index.
     pub goal: Option<Goal>,
+    /// Whether an outage has kept it from asking the fleet what the folder's build is to that one.
+    pub lacks_lineage: bool,
     pub arriving: Option<Arriving>,
     /// It has one while a launcher has chosen a provider.
     pub watch: Option<Watch>,
@@ -96,7 +98,7 @@ impl Fleet<'_> {
     /// The wanted build's index.
     pub fn fetch_index(&mut self) -> Result<Found> {
         self.watch.iter().for_each(Watch::forget_build);
-        self.goal = None;
+        (self.goal, self.lacks_lineage) = (None, false);
         let name = self.order.name.clone();
         let found = self.index_of(&name, Need::Essential)?;
         let build = found.index.full.owner.clone();
@@ -292,6 +294,7 @@ impl Source for Fleet<'_> {
         let download = download.having_installed(installed.clone());
         let mut transfer = self.spawn(download, Need::Essential, Download::look_up)?;
         self.collect(&mut transfer)?;
+        self.lacks_lineage |= self.watch.as_ref().is_some_and(Watch::is_on_mirror);
         Ok(transfer.lineage.take())
     }
 

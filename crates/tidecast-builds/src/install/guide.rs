@@ -1,11 +1,15 @@
 //! Steers a launcher's install from a thread of its own. It checks on a fleet that is out, and moves on to another
 //! provider when the player's network changes.
+//!
+//! With no address to go by, several providers may be the player's. Those besides the present one are its *rivals*.
+//! They are asked whenever it can't serve, each with its own token, and the first that answers takes over.
 
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use tidecast_console::{
-    Control, Download, Error, Event, Line, Order, Sockets, Supplier, Way, no_thread,
+    Control, Download, Error, Event, Line, Order, Refusal, Sockets, Supplier, Way, no_thread,
 };
 use tidecast_threads::{Stack, Task};
 
@@ -18,14 +22,17 @@ const TICK: Duration = Duration::from_millis(100);
 const PLACE_TICK: Duration = Duration::from_secs(1);
 /// The consoles of a silent fleet ask for their addresses spread over this time.
 const DOUBT: Duration = Duration::from_secs(8);
+/// A provider whose edges have all been found silent has this long, before another is asked.
+const SILENCE: Duration = Duration::from_secs(3);
 
 /// One stretch of an install, with one provider or with none.
 pub struct Leg {
     pub launcher: Launcher,
     pub provider: Option<Provider>,
     pub tried: Tried,
-    /// How long the provider may be silent before it gives way, if another might be the player's.
-    pub patience: Option<Duration>,
+    /// Whether the provider gives way to the next if it is silent from the start.
+    pub gives_way: bool,
+    pub rivals: Vec<Provider>,
     /// It has one if it has a provider.
     pub watch: Option<Watch>,
     pub order: Order,
@@ -37,28 +44,33 @@ pub struct Leg {
 pub struct Guide(Option<(Sender<()>, Task<Ending>)>);
 
 /// Why a guide has stopped.
-#[derive(PartialEq)]
 pub enum Ending {
     /// The leg has ended, or the player has moved.
     Other,
     /// The provider has never answered, and has had its time.
     Silence,
+    /// The rival with this name has answered.
+    Rival(String),
 }
 
-/// A look-up at the fleet, while the install is on the mirror. It is cancelled when this is dropped.
+/// A look-up at a fleet, to see whether it answers. It is cancelled when this is dropped.
 struct Check(Control, Option<Task<()>>);
 
 struct Steering {
     leg: Leg,
     told: Option<Supplier>,
     check: Option<Check>,
+    rivals_checks: Vec<Check>,
+    /// The name of the first rival that has answered.
+    answered: Arc<OnceLock<String>>,
     /// Since when no edge has been able to serve.
     silent_since: Option<Instant>,
 }
 
 impl Guide {
     pub fn start(leg: Leg) -> Result<Self, Error> {
-        let mut steering = Steering { leg, told: None, check: None, silent_since: None };
+        let (told, check, rivals_checks, answered, silent_since) = Default::default();
+        let mut steering = Steering { leg, told, check, rivals_checks, answered, silent_since };
         steering.announce(steering.usual_supplier());
         let (running, stopped) = mpsc::channel();
         let thread = tidecast_threads::spawn("guide", Stack::Usual, move || steering.run(&stopped));
@@ -90,12 +102,16 @@ impl Steering {
             if let Some(watch) = self.leg.watch.clone() {
                 let verdict = watch.run();
                 self.follow_fleet(&verdict, &watch);
-                let silence =
-                    self.silent_since.filter(|_| !verdict.has_answered).map(|it| it.elapsed());
-                if silence.zip(self.leg.patience).is_some_and(|(silence, most)| silence >= most) {
+                let is_silent = self.silent_since.is_some_and(|it| it.elapsed() >= SILENCE);
+                if is_silent && self.leg.gives_way && !verdict.has_answered {
                     self.leg.control.redirect();
                     return Ending::Silence;
                 }
+                if let Some(rival) = self.answered.get() {
+                    self.leg.control.redirect();
+                    return Ending::Rival(rival.clone());
+                }
+                self.follow_rivals(&verdict, is_silent);
             }
             if placed.elapsed() >= PLACE_TICK {
                 if self.has_moved() {
@@ -106,6 +122,31 @@ impl Steering {
             }
         }
         Ending::Other
+    }
+
+    /// From the mirror they are asked only as often as the provider is.
+    fn follow_rivals(&mut self, verdict: &Verdict, is_silent: bool) {
+        let is_due = match verdict.way {
+            Way::Outage { .. } => verdict.is_checking,
+            Way::Fleet | Way::Outsider => is_silent || verdict.refuses_token,
+        };
+        if !is_due {
+            self.rivals_checks.clear();
+        } else if self.rivals_checks.is_empty() {
+            self.rivals_checks =
+                self.leg.rivals.iter().filter_map(|it| self.ask_rival(it)).collect();
+        }
+    }
+
+    fn ask_rival(&self, Provider { name, profile, .. }: &Provider) -> Option<Check> {
+        let (profile, token) = (Some((**profile).clone()), self.leg.launcher.token_of(name)?);
+        let (answered, name) = (self.answered.clone(), name.clone());
+        let download = self.look_up(Order { profile, token, ..self.leg.order.clone() });
+        let note = move || _ = answered.get_or_init(|| name.clone());
+        let note_refusal = note.clone();
+        let observer =
+            move |event: &Event| claims_player(event).then(&note_refusal).unwrap_or_default();
+        Check::start(download.observe(observer), note)
     }
 
     fn follow_token(&mut self) {
@@ -156,18 +197,33 @@ impl Steering {
         }
     }
 
-    /// With no thread to spare, it is tried again at the next tick.
     fn start_check(&self, watch: &Watch) -> Option<Check> {
-        let Leg { order, sockets, control, .. } = &self.leg;
-        let download = Download::of(Order { multicast: false, ..order.clone() })
-            .with_sockets(*sockets)
-            .sharing_tokens(&control.tokens())
-            .on_line(&Line::new())
-            .on_one_thread();
-        let download = watch.attach_check(download);
+        let download = self.look_up(self.leg.order.clone());
+        Check::start(watch.attach_check(download.sharing_tokens(&self.leg.control.tokens())), || {})
+    }
+
+    fn look_up(&self, order: Order) -> Download {
+        let download = Download::of(Order { multicast: false, ..order });
+        download.with_sockets(self.leg.sockets).on_line(&Line::new()).on_one_thread()
+    }
+}
+
+/// Whether a refusal shows that its provider may be the player's. Any fleet refuses a token that has expired.
+fn claims_player(event: &Event) -> bool {
+    use Refusal::{Draining, NoQuorum, Outsider};
+    match *event {
+        Event::Refused { reason: Some(NoQuorum | Draining | Outsider), .. } => false,
+        Event::Refused { reason: Some(reason), .. } => !reason.needs_another_token(),
+        _ => false,
+    }
+}
+
+impl Check {
+    /// With no thread to spare, it is tried again at the next tick.
+    fn start(download: Download, on_offer: impl FnOnce() + Send + 'static) -> Option<Self> {
         let control = download.control();
-        let look_up = move || drop(download.look_up(&mut drop));
-        Some(Check(control, Some(tidecast_threads::spawn("check", Stack::Usual, look_up).ok()?)))
+        let look_up = move || drop(download.look_up(&mut drop).map(|_| on_offer()));
+        Some(Self(control, Some(tidecast_threads::spawn("check", Stack::Usual, look_up).ok()?)))
     }
 }
 

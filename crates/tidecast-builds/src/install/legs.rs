@@ -1,10 +1,11 @@
 //! Takes a launcher's install to the player's provider or the mirror, and on to another if the player moves.
 
-use std::mem;
-use std::time::Duration;
+use std::time::{Duration, Instant};
+use std::{mem, thread};
 
 use tidecast_console::{self as console, Refusal};
 
+use super::control::InstallControl;
 use super::fleet::Fleet;
 use super::guide::{Ending, Guide, Leg};
 use super::watch::Watch;
@@ -14,9 +15,8 @@ use crate::launcher::{Choice, Launcher, Tried};
 /// The name of the provider of an install that was made from a profile.
 pub const UNNAMED: &str = "";
 
-/// With no address to go by, a provider whose edges have all been found silent gives way after the first of these.
-/// The last of them does so after the second if the install may use a mirror meanwhile.
-const SILENCE: (Duration, Duration) = (Duration::from_secs(3), Duration::from_secs(300));
+/// How long a refusal of the token waits for another provider to answer, before it ends the install.
+const RIVALS_TIME: Duration = Duration::from_secs(5);
 
 /// Does `work` until it ends for another reason than where the player is. Each time it starts from the index, so
 /// that two suppliers' builds are never mixed.
@@ -51,7 +51,8 @@ pub fn travel<T>(
             launcher: launcher.clone(),
             provider: provider.clone(),
             tried: tried.clone(),
-            patience: choice.as_ref().and_then(|it| patience(it, launcher)),
+            gives_way: choice.as_ref().is_some_and(|it| gives_way(it, launcher)),
+            rivals: choice.as_ref().map(|it| it.rivals.clone()).unwrap_or_default(),
             watch: fleet.watch.clone(),
             order: fleet.order.clone(),
             sockets: fleet.sockets,
@@ -59,6 +60,12 @@ pub fn travel<T>(
         })?;
         let outcome = work(fleet);
         fleet.end_leg();
+        if let Err(Error::Download(console::Error::Refused(reason))) = &outcome
+            && reason.needs_another_token()
+            && choice.as_ref().is_some_and(|it| !it.rivals.is_empty())
+        {
+            await_rival(&fleet.control);
+        }
         match (outcome, guide.stop(), choice) {
             (Err(Error::Download(console::Error::Refused(Refusal::Outsider))), _, Some(choice)) => {
                 launcher.doubt_place(Duration::ZERO);
@@ -68,20 +75,25 @@ pub fn travel<T>(
                 Err(Error::Download(console::Error::Cancelled | console::Error::Refused(_))),
                 ending,
                 choice,
-            ) if fleet.control.is_redirected() => {
-                let silent = choice.filter(|_| ending == Ending::Silence);
-                silent.into_iter().for_each(|it| tried.note_silent(&it, launcher.place()));
-            }
+            ) if fleet.control.is_redirected() => match (ending, choice) {
+                (Ending::Silence, Some(it)) => tried.note_silent(&it, launcher.place()),
+                (Ending::Rival(name), Some(it)) => tried.note_answer(&name, &it, launcher.place()),
+                _ => {}
+            },
             (outcome, ..) => return outcome,
         }
         fleet.control.begin_again();
     }
 }
 
-fn patience(choice: &Choice, launcher: &Launcher) -> Option<Duration> {
-    match (choice.has_next, choice.silent.is_empty(), launcher.mirror()) {
-        (false, true, _) => None,
-        (false, false, Some(_)) => Some(SILENCE.1),
-        (true, ..) | (false, false, None) => Some(SILENCE.0),
+/// The last provider to be tried keeps its turn if the install may use a mirror meanwhile.
+fn gives_way(choice: &Choice, launcher: &Launcher) -> bool {
+    choice.has_next || !choice.silent.is_empty() && launcher.mirror().is_none()
+}
+
+fn await_rival(control: &InstallControl) {
+    let began = Instant::now();
+    while began.elapsed() < RIVALS_TIME && !control.is_ending() {
+        thread::sleep(Duration::from_millis(20));
     }
 }

@@ -19,6 +19,7 @@ use tidecast_console::{
 };
 use tidecast_net::KernelSockets;
 use tidecast_wire::product::Product;
+use watch::Watch;
 
 use crate::disk::{Disk, Folder};
 use crate::error::{Result, cant};
@@ -258,6 +259,10 @@ impl Install {
                 fleet.follows_branch = request.branch.is_some();
                 match work(folder, fleet, &index, request) {
                     Err(error) if fleet.follows_branch && fleet::has_moved(&error) => fleet.stop(),
+                    // The fleet may know the folder's build as a version, which a mirror can't say.
+                    Err(crate::error::Error::UnknownGame { .. }) if fleet.lacks_lineage => {
+                        fleet.watch.iter().for_each(Watch::await_fleet)
+                    }
                     outcome => return Ok((index, outcome?)),
                 }
                 (fleet.follows_branch, given_up) = (false, Some(index.build));
@@ -283,6 +288,7 @@ impl Install {
             last_heard: Instant::now(),
             full: None,
             goal: None,
+            lacks_lineage: false,
             follows_branch: false,
             arriving: None,
             watch: None,

@@ -34,6 +34,8 @@ pub struct Verdict {
     pub is_waiting: bool,
     /// Whether an edge has ever served or refused the player.
     pub has_answered: bool,
+    /// Whether the last answer was that the token will not do. The provider may then not be the player's.
+    pub refuses_token: bool,
     pub bar: Option<Refusal>,
 }
 
@@ -51,6 +53,9 @@ struct State {
     is_connected: bool,
     index: Index,
     has_answered: bool,
+    refuses_token: bool,
+    /// That of this provider's profile, which holds alone once it has answered.
+    own_allowance: Allowance,
     /// Whether the fleet has said anything of the game since the install last turned to the mirror.
     is_back: bool,
 }
@@ -67,8 +72,12 @@ impl Watch {
     pub fn new(launcher: &Launcher, choice: &Choice, name: Name, control: InstallControl) -> Self {
         let has_mirror = launcher.mirror().is_some();
         let refusals_of = |it: &Provider| has_mirror.then(|| launcher.refusals_of(it));
+        let possible = choice.silent.iter().chain([&choice.provider]);
         let state = State {
-            fallback: Fallback::new(newcomers_allowance(choice, has_mirror), rand::random()),
+            fallback: Fallback::new(
+                newcomers_allowance(possible, has_mirror && !choice.has_next),
+                rand::random(),
+            ),
             control,
             origin: Origin::Fleet,
             mirror: launcher.mirror().cloned(),
@@ -78,6 +87,8 @@ impl Watch {
             is_connected: false,
             index: Index::Awaited,
             has_answered: false,
+            refuses_token: false,
+            own_allowance: newcomers_allowance([&choice.provider], has_mirror),
             is_back: false,
         };
         Self(Arc::new(state.into()))
@@ -133,12 +144,23 @@ impl Watch {
         state.refusals.iter().for_each(|it| it.store_withdrawal(build));
     }
 
+    pub fn is_on_mirror(&self) -> bool {
+        lock(&self.0).origin != Origin::Fleet
+    }
+
+    /// Says that the mirror is of no use to this install.
+    pub fn await_fleet(&self) {
+        let mut state = lock(&self.0);
+        state.fallback.await_fleet();
+        state.steer();
+    }
+
     pub fn run(&self) -> Verdict {
         let mut state = lock(&self.0);
         let way = state.steer();
-        let State { fallback, has_answered, .. } = &*state;
+        let State { ref fallback, has_answered, refuses_token, .. } = *state;
         let (is_checking, is_waiting) = (fallback.is_checking(now()), fallback.is_waiting());
-        Verdict { way, is_checking, is_waiting, has_answered: *has_answered, bar: fallback.bar() }
+        Verdict { way, is_checking, is_waiting, has_answered, refuses_token, bar: fallback.bar() }
     }
 }
 
@@ -172,7 +194,10 @@ impl State {
             Event::Refused {
                 reason: None | Some(Refusal::NoQuorum | Refusal::Draining), ..
             } => {}
-            Event::Refused { reason: Some(reason), .. } => self.note_answer(is_withheld(reason)),
+            Event::Refused { reason: Some(reason), .. } => {
+                self.note_answer(is_withheld(reason));
+                self.refuses_token = reason.needs_another_token() && !is_foreign;
+            }
             Event::Offered => self.note_answer(true),
             Event::Progress(_) => self.note_answer(false),
             _ => {}
@@ -191,7 +216,9 @@ impl State {
 
     fn note_answer(&mut self, is_of_game: bool) {
         (self.has_answered, self.is_back) = (true, self.is_back || is_of_game);
+        self.refuses_token = false;
         self.others_refusals.clear();
+        self.fallback.set_newcomers_allowance(self.own_allowance);
     }
 
     fn steer(&mut self) -> Way {
@@ -239,14 +266,13 @@ impl State {
     }
 }
 
-/// The least that any provider which may be the player's allows, and nothing while one has yet to be tried.
-fn newcomers_allowance(choice: &Choice, has_mirror: bool) -> Allowance {
-    let all = choice
-        .silent
-        .iter()
-        .chain([&choice.provider])
-        .map(|it| it.profile.outage.unwrap_or_default());
-    let rate = all.clone().map(|it| it.rate.0).min().filter(|_| has_mirror && !choice.has_next);
+/// The least that any of the providers which may be the player's allows.
+fn newcomers_allowance<'a>(
+    possible: impl IntoIterator<Item = &'a Provider, IntoIter: Clone>,
+    may_use_mirror: bool,
+) -> Allowance {
+    let all = possible.into_iter().map(|it| it.profile.outage.unwrap_or_default());
+    let rate = all.clone().map(|it| it.rate.0).min().filter(|_| may_use_mirror);
     Allowance {
         wait: all.map(|it| it.wait.0).max().unwrap_or_default(),
         rate_bps: rate.unwrap_or(0),

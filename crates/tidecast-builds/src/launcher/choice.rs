@@ -20,6 +20,8 @@ pub struct Choice {
     pub has_next: bool,
     /// Those that might be the player's too, and were silent.
     pub silent: Vec<Provider>,
+    /// All the others that might be the player's, silent or not.
+    pub rivals: Vec<Provider>,
 }
 
 /// What an install has learned of providers while the player was at one place.
@@ -46,6 +48,14 @@ impl Tried {
         }
     }
 
+    /// A rival has answered while the chosen provider could not serve, so it goes before all the others.
+    pub fn note_answer(&mut self, rival: &str, choice: &Choice, place: Place) {
+        self.follow(place);
+        self.silent
+            .extend(choice.rivals.iter().chain([&choice.provider]).map(|it| it.name.clone()));
+        self.silent.remove(rival);
+    }
+
     /// The provider with the longest prefix that holds an address, and of equals the first. With none, it is the next
     /// that the addresses don't rule out.
     pub fn choose(&self, providers: &[Provider], place: &Place) -> Option<Choice> {
@@ -62,14 +72,17 @@ impl Tried {
                 provider: provider.clone(),
                 has_next: false,
                 silent: Vec::new(),
+                rivals: Vec::new(),
             });
         }
         let possible = willing.filter(|it| !place.rules_out(&it.profile)).cloned();
         let (mut silent, untried): (Vec<_>, Vec<_>) =
             possible.partition(|it| silent.contains(&it.name));
         let has_next = untried.len() > 1;
-        let provider = untried.into_iter().next().or_else(|| silent.pop())?;
-        Some(Choice { provider, has_next, silent })
+        let mut untried = untried.into_iter();
+        let provider = untried.next().or_else(|| silent.pop())?;
+        let rivals = silent.iter().cloned().chain(untried).collect();
+        Some(Choice { provider, has_next, silent, rivals })
     }
 
     fn follow(&mut self, place: Place) {

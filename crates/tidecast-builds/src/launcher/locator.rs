@@ -6,13 +6,16 @@ use std::sync::Mutex;
 use std::time::Duration;
 
 use tidecast_console::{ConsoleProfile, Mirror};
-use tidecast_http::{Client, Request, StatusCode, Url};
+use tidecast_http::{Authorities, Client, Request, StatusCode, Url};
 use tidecast_net::{now, own_addresses};
+use tidecast_threads::{Stack, Task};
 use tidecast_wire::time::Time;
 
 use crate::lock::lock;
 
+/// An install waits this long for an answer. Questions after a failure hold nothing up, and each has twice as long.
 const PATIENCE: Duration = Duration::from_secs(3);
+const LONGEST_PATIENCE: Duration = Duration::from_secs(24);
 /// A router may get another address with no sign on this machine, so it asks again after such a time.
 const RENEWAL: Range<Duration> = Duration::from_secs(240)..Duration::from_secs(360);
 /// The time between two questions is at least the first. After failures it doubles to the second.
@@ -58,6 +61,8 @@ struct Service {
     asked: Time,
     due: Time,
     failures: u32,
+    /// A question that is out on a thread of its own.
+    pending: Option<Task<Vec<IpAddr>>>,
 }
 
 impl Place {
@@ -99,7 +104,7 @@ impl Family {
 impl Locator {
     pub fn set_url(&self, url: &str) -> Result<(), InvalidUrl> {
         let url = Url::parse(url).ok().filter(|it| matches!(it.scheme(), "https" | "http"));
-        let (last, families, is_outdated, asked, due, failures) = Default::default();
+        let (last, families, is_outdated, asked, due, failures, pending) = Default::default();
         *lock(&self.service) = Some(Service {
             url: url.ok_or(InvalidUrl)?,
             last,
@@ -108,6 +113,7 @@ impl Locator {
             asked,
             due,
             failures,
+            pending,
         });
         Ok(())
     }
@@ -136,8 +142,11 @@ impl Locator {
         if own != service.last.own || families != service.families {
             (service.last.own, service.families) = (own, families.into());
             (service.is_outdated, service.due, service.failures) = (true, now(), 0);
+            service.pending = None;
         }
-        if now() >= service.due {
+        if let Some(question) = service.pending.take_if(|it| it.is_finished()) {
+            service.note(question.join().unwrap_or_default());
+        } else if now() >= service.due && service.pending.is_none() {
             service.ask(mirror);
         }
         service.last.clone()
@@ -145,15 +154,28 @@ impl Locator {
 }
 
 impl Service {
-    /// After a failure the last addresses stand, since the provider's edges would say if they were wrong.
     fn ask(&mut self, mirror: Option<&Mirror>) {
-        let answers = self.families.iter().filter_map(|family| {
-            let answer = ask(self.url.clone(), *family, mirror);
-            answer
-                .inspect_err(|cause| tracing::debug!(%cause, "no public address in a family"))
-                .ok()
-        });
-        let mut addresses = Vec::from_iter(answers);
+        let (url, families) = (self.url.clone(), self.families.clone());
+        let authorities = mirror.map(Mirror::authorities).unwrap_or_default();
+        let patience =
+            PATIENCE.saturating_mul(2u32.saturating_pow(self.failures)).min(LONGEST_PATIENCE);
+        let question = move || {
+            let answers = families.into_iter().filter_map(|family| {
+                ask(url.clone(), family, authorities.clone(), patience)
+                    .inspect_err(|cause| tracing::debug!(%cause, "no public address in a family"))
+                    .ok()
+            });
+            answers.collect()
+        };
+        match self.failures {
+            0 => self.note(question()),
+            // With no thread to spare, it is tried again at the next call.
+            _ => self.pending = tidecast_threads::spawn("locator", Stack::Usual, question).ok(),
+        }
+    }
+
+    /// After a failure the last addresses stand, since the provider's edges would say if they were wrong.
+    fn note(&mut self, mut addresses: Vec<IpAddr>) {
         let lacks = |all: &[IpAddr], family| all.iter().all(|it| Family::of(*it) != family);
         let gap = if addresses.is_empty() {
             tracing::warn!("the URL for the public address gives none");
@@ -176,18 +198,17 @@ impl Service {
     }
 }
 
-/// Each question has a new connection, as an old one may still go by the last network.
+/// Each question has a new connection, as an old one may still go by the last network. It goes through no proxy,
+/// since edges see the direct address.
 fn ask(
     url: Url,
     family: Family,
-    mirror: Option<&Mirror>,
+    authorities: Authorities,
+    patience: Duration,
 ) -> Result<IpAddr, Box<dyn std::error::Error>> {
-    let client = Client::bound_to(
-        Some(family.wildcard()),
-        mirror.map(Mirror::authorities).unwrap_or_default(),
-    )?;
+    let client = Client::bound_to(Some(family.wildcard()), authorities)?;
     let (allows_http, (headers, credentials)) = (url.scheme() == "http", Default::default());
-    let request = Request { url, headers, credentials, allows_http, patience: PATIENCE };
+    let request = Request { url, headers, credentials, allows_http, patience };
     let began = now();
     client.block_on(async {
         let (mut response, mut text) = (client.get(request).await?, Vec::new());
@@ -196,7 +217,7 @@ fn ask(
         }
         while let Some(more) = response.chunk().await? {
             text.extend_from_slice(&more);
-            if text.len() > LONGEST_ANSWER || now() - began > PATIENCE {
+            if text.len() > LONGEST_ANSWER || now() - began > patience {
                 break;
             }
         }

@@ -1,14 +1,16 @@
 //! Asks a mirror for its files, and makes sense of what comes instead.
 
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant, SystemTime};
 
+use bytes::Bytes;
 use headers::{ContentRange, HeaderMapExt};
 use tidecast_http::{self as http, Client, HeaderMap, Request, Response, StatusCode, header};
 use tidecast_wire::mirror::{self, BranchFile, BranchFileError, HASHES, MARKER, MARKER_PATH};
 
 use super::flow::Flow;
+use super::retries::{LEAST_FLOW, Retries};
 use super::{Access, Goal, Mirror, MirrorError, NamedBy, Relatives};
 use crate::{
     Error, HashList, Layout, MirrorFault, Name, ObjectId, Refusal, SinkError, index_mark, lock,
@@ -18,6 +20,11 @@ use crate::{
 const HEAD_BYTES: u64 = 400;
 /// A body that was not paid for beforehand is paid for in pieces of this size.
 const PIECE: usize = 16 << 10;
+/// The most that a request asks for beyond the slice that it has paid for.
+const MOST_WIDENING: u64 = 128 << 10;
+/// How often a request for a small file is repeated within an attempt. Most only explain another's failure, and must
+/// not hold that up for ever.
+const SMALL_RETRIES: u32 = 3;
 
 /// The means of one attempt. Clones share their counts.
 #[derive(Clone)]
@@ -26,10 +33,15 @@ pub(super) struct Files {
     pub goal: Option<Goal>,
     pub client: Arc<Client>,
     pub flow: Arc<Flow>,
-    /// How long the mirror may send nothing.
-    pub patience: Duration,
-    /// Whether the last attempt may have met a cache's bad copy.
-    pub doubts_caches: bool,
+    pub retries: Arc<Retries>,
+}
+
+/// A response, and how long it may still take to bring its next [`LEAST_FLOW`] bytes.
+struct Body {
+    response: Response,
+    patience: Duration,
+    waited: Duration,
+    brought: u64,
 }
 
 pub(super) enum Failure {
@@ -64,23 +76,38 @@ impl Files {
 
     /// The hash list of a part of `owner`. A patch is not called unknown while the `full` title that would be taken
     /// in its place is missing too, since its build is then still being copied to the mirror.
+    ///
+    /// `so_far` keeps what has come through a pause.
     pub async fn hashes(
         &self,
         owner: &Name,
         layout: &Layout,
         full: Option<ObjectId>,
+        so_far: &Mutex<Vec<u8>>,
     ) -> Result<HashList, Failure> {
         let path_of = |object| format!("{}/{HASHES}", mirror::part_folder(owner, object));
         let path = path_of(layout.object());
-        let (mut bytes, length) = (Vec::new(), 32 * HashList::len_of(layout) as u64);
-        let take = |piece: &[u8]| bytes.extend_from_slice(piece);
-        if let Err(failure) = self.read(&path, 0..length, length, take).await {
+        let length = 32 * HashList::len_of(layout) as u64;
+        lock(so_far).truncate(length.saturating_sub(1) as usize);
+        let start = lock(so_far).len() as u64;
+        let take = |piece: &[u8]| {
+            let mut bytes = lock(so_far);
+            bytes.extend_from_slice(piece);
+            self.flow.note_hash_bytes(bytes.len() as u64);
+        };
+        let outcome = self.read(&path, start..length, length, take).await;
+        let bytes = std::mem::take(&mut *lock(so_far));
+        if let Err(failure) = outcome {
             let failure = self.unless_outdated(owner, failure).await;
             if !failure.may_be_absence() {
                 return Err(failure);
             }
             if let Some(full) = full {
-                self.get(&self.mirror.access(), &path_of(full), HeaderMap::new()).await?;
+                let path = &path_of(full);
+                self.repeat(|| async {
+                    self.get(&self.mirror.access(), path, HeaderMap::new()).await
+                })
+                .await?;
             }
             let is_lacking = self.check_marker(&mirror::build_marker_path(owner)).await.is_ok()
                 || self.lacks_title(owner, &failure).await?;
@@ -89,7 +116,7 @@ impl Files {
             return Err(if is_lacking { Failure::Passing(missing) } else { failure });
         }
         let proven = HashList::prove(layout, bytes.as_chunks().0.into());
-        proven.map_err(|_| MirrorFault::WrongBytes.into())
+        proven.map_err(|_| self.doubting(&path, MirrorFault::WrongBytes.into()))
     }
 
     /// Gives `take` a range of a file that has `length` bytes.
@@ -100,30 +127,69 @@ impl Files {
         length: u64,
         mut take: impl FnMut(&[u8]),
     ) -> Result<(), Failure> {
+        let mut widening = 0;
         loop {
-            let slice = range.start..range.end.min(range.start.saturating_add(self.flow.slice()));
-            self.flow.pay(HEAD_BYTES + slice.end - slice.start).await;
-            let (mut response, mut at) = self.ask(path, slice.clone(), length).await?;
-            // A server that ignores ranges would begin again for each slice. It can only be read slowly.
-            let ignores_ranges = response.status() == StatusCode::OK && slice != (0..length);
-            let end = if ignores_ranges { range.end } else { slice.end };
-            let is_cap_lowered = |left: u64| !ignores_ranges && left / 2 > self.flow.slice();
-            while at < end && !is_cap_lowered(end - at) {
-                let bytes = response.chunk().await?.ok_or_else(|| unexpected(&response))?;
-                for piece in bytes[..bytes.len().min((end - at) as usize)].chunks(PIECE) {
-                    if !slice.contains(&at) {
-                        self.flow.pay(piece.len() as u64).await;
+            let before = range.start;
+            let outcome = self.read_slice(path, &mut range, length, &mut widening, &mut take).await;
+            if outcome.is_ok() || range.start - before >= LEAST_FLOW {
+                self.retries.note_progress(self.flow.latency());
+            }
+            match outcome {
+                Ok(()) if range.is_empty() => return Ok(()),
+                Ok(()) => {}
+                Err(failure) => {
+                    if let Err(answer) = self.retries.pause_after(failure, &self.client).await {
+                        self.retries.note_progress(self.flow.latency());
+                        return Err(self.doubting(path, answer));
                     }
-                    self.flow.count(piece.len());
-                    take(&piece[piece.len().min(range.start.saturating_sub(at) as usize)..]);
-                    at += piece.len() as u64;
                 }
             }
-            range.start = range.start.max(at);
-            if range.is_empty() {
-                return Ok(());
+        }
+    }
+
+    /// Makes one request, and takes what it brings off the `range`.
+    ///
+    /// Some servers begin before the range. The next request asks for as much more, so that they waste less.
+    async fn read_slice(
+        &self,
+        path: &str,
+        range: &mut Range<u64>,
+        length: u64,
+        widening: &mut u64,
+        take: &mut impl FnMut(&[u8]),
+    ) -> Result<(), Failure> {
+        let slice = range.start..range.end.min(range.start.saturating_add(self.flow.slice()));
+        self.flow.pay(HEAD_BYTES + slice.end - slice.start).await;
+        let asked = slice.start..range.end.min(slice.end.saturating_add(*widening));
+        let (mut body, mut at) = self.ask(path, asked.clone(), length).await?;
+        *widening = (slice.start - at).clamp(*widening, MOST_WIDENING);
+        // A server that ignores ranges would begin again for each slice. It can only be read slowly.
+        let is_whole = body.response.status() == StatusCode::OK;
+        let ignores_ranges = is_whole && asked != (0..length);
+        let end = if ignores_ranges { range.end } else { asked.end };
+        let is_cap_lowered = |left: u64| !ignores_ranges && left / 2 > self.flow.slice();
+        // A page that has no length shows itself by going on past the file's end. So the last bytes wait for that.
+        let must_end = is_whole && end == length && body.response.content_length().is_none();
+        if must_end && length == 0 && body.chunk().await?.is_some() {
+            return Err(unexpected(&body.response).into());
+        }
+        while at < end && !is_cap_lowered(slice.end.saturating_sub(range.start)) {
+            let bytes = body.chunk().await?.ok_or_else(|| unexpected(&body.response))?;
+            let until = at + bytes.len() as u64;
+            if must_end && (until > end || until == end && body.chunk().await?.is_some()) {
+                return Err(unexpected(&body.response).into());
+            }
+            for piece in bytes[..(until.min(end) - at) as usize].chunks(PIECE) {
+                if !slice.contains(&at) {
+                    self.flow.pay(piece.len() as u64).await;
+                }
+                self.flow.count(piece.len());
+                take(&piece[piece.len().min(range.start.saturating_sub(at) as usize)..]);
+                at += piece.len() as u64;
+                range.start = range.start.max(at);
             }
         }
+        Ok(())
     }
 
     /// Also returns where in the file the body starts, which may be before the range.
@@ -132,21 +198,20 @@ impl Files {
         path: &str,
         range: Range<u64>,
         length: u64,
-    ) -> Result<(Response, u64), Failure> {
+    ) -> Result<(Body, u64), Failure> {
         let mut headers = HeaderMap::new();
         if range != (0..length) {
             headers.typed_insert(headers::Range::bytes(range.clone()).expect("it is not empty"));
         }
-        let asked = Instant::now();
-        let response = self.get(&self.mirror.access(), path, headers).await?;
-        self.flow.note_latency(asked.elapsed());
+        let body = self.get(&self.mirror.access(), path, headers).await?;
+        let response = &body.response;
         let (start, stated) = match response.headers().typed_get::<ContentRange>() {
             Some(part) => (part.bytes_range().map_or(0, |bytes| bytes.0), part.bytes_len()),
             None => (0, response.content_length()),
         };
         match start <= range.start && stated.is_none_or(|stated| stated == length) {
-            true => Ok((response, start)),
-            false => Err(unexpected(&response).into()),
+            true => Ok((body, start)),
+            false => Err(unexpected(response).into()),
         }
     }
 
@@ -183,7 +248,8 @@ impl Files {
     }
 
     async fn check_marker(&self, path: &str) -> Result<(), Failure> {
-        match self.small_file(&self.mirror.access(), path, MARKER.len()).await {
+        let ask = || async { self.small_file(&self.mirror.access(), path, MARKER.len()).await };
+        match self.repeat(ask).await {
             Ok(marker) if marker == MARKER => Ok(()),
             Ok(_) | Err(Failure::Passing(Setback { fault: Some(MirrorFault::Missing), .. })) => {
                 Err(MirrorFault::NotAMirror.into())
@@ -193,6 +259,15 @@ impl Files {
     }
 
     async fn branch_file(&self, name: &Name, is_pinned: bool) -> Result<BranchFile, Failure> {
+        let outcome = self.repeat(|| self.branch_file_once(name, is_pinned)).await;
+        outcome.map_err(|failure| match failure.fault() {
+            // A crowd that waits for a release must not reach the origin.
+            Some(MirrorFault::Missing) => failure,
+            _ => self.doubting(&mirror::name_path(name), failure),
+        })
+    }
+
+    async fn branch_file_once(&self, name: &Name, is_pinned: bool) -> Result<BranchFile, Failure> {
         // The URL may be renewed at any moment, so the one that is checked is the one that is asked.
         let (access, keys) = (self.mirror.access(), &self.mirror.keys);
         self.mirror.check_may_name_by(&access, is_pinned)?;
@@ -219,6 +294,39 @@ impl Files {
         Ok(file)
     }
 
+    /// Makes a request for a small file, and again if it fails on its way.
+    async fn repeat<T, R>(&self, request: impl Fn() -> R) -> Result<T, Failure>
+    where
+        R: Future<Output = Result<T, Failure>>,
+    {
+        let mut retries = 0;
+        loop {
+            let outcome = match request().await {
+                Err(failure) if retries == SMALL_RETRIES => Err(failure),
+                Err(failure) => {
+                    self.retries.pause_after(failure, &self.client).await.map(|()| None)
+                }
+                Ok(answer) => Ok(Some(answer)),
+            };
+            if let Some(outcome) = outcome.transpose() {
+                if retries < SMALL_RETRIES || outcome.is_ok() {
+                    self.retries.note_progress(self.flow.latency());
+                }
+                return outcome;
+            }
+            retries += 1;
+        }
+    }
+
+    /// A cache may go on giving any answer that is not the file.
+    fn doubting(&self, path: &str, failure: Failure) -> Failure {
+        use MirrorFault::{Missing, NotAMirror, Stale, WrongBytes};
+        if matches!(failure.fault(), Some(Missing | NotAMirror | Stale | WrongBytes)) {
+            self.retries.doubt(path);
+        }
+        failure
+    }
+
     async fn small_file(
         &self,
         access: &Access,
@@ -226,8 +334,8 @@ impl Files {
         most: usize,
     ) -> Result<Vec<u8>, Failure> {
         self.flow.pay(2 * HEAD_BYTES).await;
-        let (mut response, mut bytes) = (self.get(access, path, HeaderMap::new()).await?, vec![]);
-        while let Some(more) = response.chunk().await? {
+        let (mut body, mut bytes) = (self.get(access, path, HeaderMap::new()).await?, vec![]);
+        while let Some(more) = body.chunk().await? {
             self.flow.count(more.len());
             bytes.extend_from_slice(&more);
             if bytes.len() > most {
@@ -242,17 +350,21 @@ impl Files {
         access: &Access,
         path: &str,
         mut headers: HeaderMap,
-    ) -> Result<Response, Failure> {
+    ) -> Result<Body, Failure> {
         headers.insert(header::ACCEPT_ENCODING, header::HeaderValue::from_static("identity"));
-        if self.doubts_caches {
+        if self.retries.is_doubted(path) {
             headers.typed_insert(headers::CacheControl::new().with_no_cache());
         }
         let (url, credentials) = (access.url_of(path), access.headers.clone());
-        let (allows_http, patience) = (access.is_plain(), self.patience);
-        let response =
-            self.client.get(Request { url, headers, credentials, allows_http, patience }).await?;
+        let (allows_http, patience) = (access.is_plain(), self.retries.patience());
+        let (request, asked) =
+            (Request { url, headers, credentials, allows_http, patience }, Instant::now());
+        let response = self.client.get(request).await?;
+        self.flow.note_latency(asked.elapsed());
         let fault = match response.status() {
-            StatusCode::OK | StatusCode::PARTIAL_CONTENT => return Ok(response),
+            StatusCode::OK | StatusCode::NO_CONTENT | StatusCode::PARTIAL_CONTENT => {
+                return Ok(Body { response, patience, waited: Duration::ZERO, brought: 0 });
+            }
             StatusCode::NOT_FOUND => MirrorFault::Missing,
             // nginx's signed links answer 410 once they have expired.
             StatusCode::UNAUTHORIZED | StatusCode::FORBIDDEN | StatusCode::GONE => {
@@ -261,10 +373,23 @@ impl Files {
             StatusCode::RANGE_NOT_SATISFIABLE => MirrorFault::WrongBytes,
             status => MirrorFault::Status(status.as_u16()),
         };
-        let seconds = response.headers().get(header::RETRY_AFTER);
-        let retry_after =
-            seconds.and_then(|it| it.to_str().ok()?.parse().ok()).map(Duration::from_secs);
+        let retry_after = response.retry_after();
         Err(Failure::Passing(Setback { fault: Some(fault), lacks_title: false, retry_after }))
+    }
+}
+
+impl Body {
+    /// The next bytes, or `None` at the end.
+    async fn chunk(&mut self) -> Result<Option<Bytes>, Failure> {
+        let (began, left) = (Instant::now(), self.patience.saturating_sub(self.waited));
+        let chunk = tokio::time::timeout(left, self.response.chunk()).await;
+        let chunk = chunk.map_err(|_| MirrorFault::Silent)??;
+        self.waited += began.elapsed();
+        self.brought += chunk.as_ref().map_or(0, Bytes::len) as u64;
+        if self.brought >= LEAST_FLOW {
+            (self.waited, self.brought) = (Duration::ZERO, 0);
+        }
+        Ok(chunk)
     }
 }
 

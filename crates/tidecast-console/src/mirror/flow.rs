@@ -31,6 +31,7 @@ struct Account {
     credit: f64,
     credited_until: Time,
     received: u64,
+    hash_bytes: u64,
     latency: Duration,
 }
 
@@ -71,6 +72,16 @@ impl Flow {
 
     pub fn received(&self) -> u64 {
         lock(&self.0).received
+    }
+
+    /// So much of the hash list has come. One that is fetched again does not count twice.
+    pub fn note_hash_bytes(&self, bytes: u64) {
+        let account = &mut *lock(&self.0);
+        account.hash_bytes = account.hash_bytes.max(bytes);
+    }
+
+    pub fn hash_bytes(&self) -> u64 {
+        lock(&self.0).hash_bytes
     }
 
     pub fn note_latency(&self, latency: Duration) {

@@ -9,6 +9,7 @@ mod chunks;
 mod files;
 mod flow;
 mod plan;
+mod retries;
 mod session;
 mod transfer;
 mod writers;

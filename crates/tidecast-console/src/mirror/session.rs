@@ -13,24 +13,18 @@ use tidecast_wire::time::Time;
 
 use super::files::{Failure, Files, Setback};
 use super::flow::Flow;
+use super::retries::{LEAST_FLOW, PAUSE, Retries, pause, renew_connections};
 use super::{Goal, Mirror, Wanted};
 use crate::control::Origin;
 use crate::line::{Claim, Place, TINY_BYTES};
 use crate::long_call::Busy;
 use crate::progress_throttle::ProgressThrottle;
-use crate::{Control, Error, Event, MirrorFault, Progress, Refusal, Wait, lock};
+use crate::{Control, Error, Event, MirrorFault, Progress, Refusal, Wait};
 
 /// How often the application's wishes are looked at.
 pub(super) const TICK: Duration = Duration::from_millis(20);
 /// The application hears of a mirror that has sent less than [`LEAST_FLOW`] in this long, and again as often.
 const REPORT: Duration = Duration::from_secs(3);
-const LEAST_FLOW: u64 = 4 << 10;
-/// A silent request is given up after the first. That doubles to the second, as a cold cache may be slow to begin.
-const PATIENCE: (Duration, Duration) = (Duration::from_secs(6), Duration::from_secs(48));
-/// The pause after attempts that bring nothing doubles from the first to the second. Each is cut by up to half at
-/// random, so that a crowd spreads out.
-const PAUSE: (Duration, Duration) = (Duration::from_millis(500), Duration::from_secs(16));
-const LONGEST_RETRY_AFTER: Duration = Duration::from_secs(600);
 /// What a tiny download asks of the one that has the line.
 const TINY_BPS: u64 = 10_000_000;
 
@@ -43,6 +37,8 @@ pub(super) struct Session<'a> {
     busy: &'a Busy,
     place: Place,
     flow: Arc<Flow>,
+    pub retries: Arc<Retries>,
+    has_fleet: bool,
     throttle: ProgressThrottle,
     pub progress: Progress,
     /// What it has yet to fetch, as far as it knows.
@@ -58,7 +54,7 @@ pub(super) struct Session<'a> {
 
 impl<'a> Session<'a> {
     pub fn new(
-        &Wanted { mirror, goal, control, line, .. }: &Wanted<'a>,
+        &Wanted { mirror, goal, control, line, has_fleet, .. }: &Wanted<'a>,
         events: &'a mut dyn FnMut(Event),
         busy: &'a Busy,
     ) -> Result<Self, Error> {
@@ -71,6 +67,8 @@ impl<'a> Session<'a> {
             busy,
             place: line.join(now(), Waker::new()?),
             flow: Arc::default(),
+            retries: Arc::default(),
+            has_fleet,
             throttle: ProgressThrottle::default(),
             progress: Progress::default(),
             bytes_left: 0,
@@ -84,15 +82,12 @@ impl<'a> Session<'a> {
 
     /// The means for the next attempt.
     pub fn files(&self) -> Files {
-        let fault = self.setback.and_then(|it| it.fault);
-        let doubling = if fault == Some(MirrorFault::Silent) { self.setbacks_in_a_row } else { 0 };
         Files {
             mirror: self.mirror.clone(),
             goal: self.goal.cloned(),
             client: self.client.clone(),
             flow: self.flow.clone(),
-            patience: doubled(PATIENCE, doubling),
-            doubts_caches: matches!(fault, Some(MirrorFault::WrongBytes | MirrorFault::Stale)),
+            retries: self.retries.clone(),
         }
     }
 
@@ -144,22 +139,21 @@ impl<'a> Session<'a> {
     pub fn back_off(&mut self, failure: Failure) -> Result<(), Error> {
         let setback = match failure {
             Failure::Passing(setback) => setback,
+            // The fleet may return, and will not need the mirror.
+            Failure::Lasting(Error::Mirror(error)) if self.has_fleet => {
+                tracing::warn!(%error, "the mirror is of no use in this outage");
+                Setback { fault: Some(MirrorFault::Unusable), ..Setback::default() }
+            }
             Failure::Lasting(error) => return Err(error),
         };
         // The application may renew the URL as it hears of this.
         let (access, began) = (self.mirror.access(), now());
-        let pause = doubled(PAUSE, self.setbacks_in_a_row).mul_f64(rand::random_range(0.5..1.0));
-        let asked = setback.retry_after.unwrap_or_default().min(LONGEST_RETRY_AFTER);
-        let pause = pause.max(asked.mul_f64(rand::random_range(1.0..1.5)));
+        let pause = pause(setback, self.setbacks_in_a_row);
+        renew_connections(&self.client, setback, self.setbacks_in_a_row);
         // An application that renews it with one that is denied too must not make this spin.
-        let least = if self.setbacks_in_a_row == 0 { Duration::ZERO } else { PAUSE.0 };
+        let least = if self.setbacks_in_a_row == 0 { Duration::ZERO } else { PAUSE.least };
         (self.setback, self.setbacks_in_a_row) = (Some(setback), self.setbacks_in_a_row + 1);
-        self.report(None);
-        // After a sleep or a change of network, each idle connection would be as silent.
-        if setback.fault == Some(MirrorFault::Silent) {
-            lock(&self.mirror.shared).client = None;
-            self.client = self.mirror.client()?;
-        }
+        self.report_setback(setback);
         let is_denied = setback.fault == Some(MirrorFault::Denied);
         loop {
             let is_renewed = !Arc::ptr_eq(&access, &self.mirror.access());
@@ -174,6 +168,7 @@ impl<'a> Session<'a> {
     /// Exchanges news with the application and the line, and returns whether requests may be open. It fails with
     /// [`Error::Cancelled`] if the download has turned to its fleet, too.
     pub fn tick(&mut self) -> Result<bool, Error> {
+        self.progress.hash_bytes = self.flow.hash_bytes();
         let wishes = self.control.exchange(self.progress, self.is_waiting_for_sink);
         let (Origin::Mirror { cap_bps }, false) = (wishes.origin, wishes.cancelled) else {
             return Err(Error::Cancelled);
@@ -210,12 +205,18 @@ impl<'a> Session<'a> {
         self.flow.set_cap(cap_bps);
         self.tell_progress();
         let received = self.flow.received();
-        let has_flowed = received - self.last_news.1 >= LEAST_FLOW && self.setback.is_none();
-        if wishes.paused || has_flowed {
+        let is_failing = self.setback.or(self.retries.setback()).is_some();
+        let has_flowed = received - self.last_news.1 >= LEAST_FLOW && !is_failing;
+        // No progress is told until the hash list is whole, and that of a large part may take minutes.
+        let tells_progress = self.progress.total_bytes > 0;
+        if self.retries.take_news() {
+            self.report(None);
+        } else if wishes.paused || has_flowed && tells_progress {
             self.last_news = (now(), received);
         } else if now() - self.last_news.0 >= REPORT {
             let storage = self.is_waiting_for_sink.then_some(Wait::Storage);
-            self.report(hindrance.or(storage).or(self.flow.is_in_debt().then_some(Wait::Cap)));
+            let cap = (self.flow.is_in_debt() && !is_failing).then_some(Wait::Cap);
+            self.report(hindrance.or(storage).or(has_flowed.then_some(Wait::SlowLink)).or(cap));
         }
         Ok(is_ready && hindrance.is_none())
     }
@@ -246,19 +247,19 @@ impl<'a> Session<'a> {
     /// Says why nothing comes: for a reason of the console's `own`, or else of the mirror's.
     fn report(&mut self, own: Option<Wait>) {
         self.last_news = (now(), self.flow.received());
-        if let Some(own) = own {
-            return (self.events)(Event::Waiting(own));
-        }
         let silent = Setback { fault: Some(MirrorFault::Silent), ..Setback::default() };
-        let Setback { fault, lacks_title, retry_after } = self.setback.unwrap_or(silent);
+        match own {
+            Some(own) => (self.events)(Event::Waiting(own)),
+            None => self.report_setback(self.retries.setback().or(self.setback).unwrap_or(silent)),
+        }
+    }
+
+    fn report_setback(&mut self, Setback { fault, lacks_title, retry_after }: Setback) {
+        self.last_news = (now(), self.flow.received());
         if lacks_title {
             let retry_after = retry_after.filter(|time| !time.is_zero());
             (self.events)(Event::Refused { reason: Some(Refusal::UnknownTitle), retry_after });
         }
         fault.into_iter().for_each(|it| (self.events)(Event::Waiting(Wait::Mirror(it))));
     }
-}
-
-fn doubled((least, most): (Duration, Duration), times: u32) -> Duration {
-    least.saturating_mul(2u32.saturating_pow(times)).min(most)
 }

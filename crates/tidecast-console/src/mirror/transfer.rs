@@ -4,7 +4,7 @@
 
 use std::collections::{BTreeSet, VecDeque};
 use std::io;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 
 use tidecast_wire::mirror;
 use tidecast_wire::proof::lone_block_hash;
@@ -32,6 +32,8 @@ pub(crate) struct Wanted<'a> {
     /// Whether the application will check an index against the build's hash.
     pub is_pinned: bool,
     pub only_looks: bool,
+    /// Whether the mirror only stands in for a fleet.
+    pub has_fleet: bool,
     pub settings: &'a Settings,
     pub control: &'a Control,
     pub line: &'a Line,
@@ -77,7 +79,9 @@ fn find(wanted: &Wanted, session: &mut Session) -> Result<(Arc<HashList>, Option
         return Ok((known, None));
     }
     let owner = owner_of(wanted.name);
-    let hashes = session.persist(async |files: Files| files.hashes(&owner, &layout, full).await)?;
+    let so_far = Mutex::default();
+    let hashes =
+        session.persist(async |files: Files| files.hashes(&owner, &layout, full, &so_far).await)?;
     session.progress.hash_bytes = size_of_val(hashes.nodes()) as u64;
     Ok((lock(&wanted.mirror.shared).hashes.insert(hashes.into()).clone(), None))
 }
@@ -165,9 +169,12 @@ impl<'a, 'b> Transfer<'a, 'b> {
             let plan = self.plan();
             self.session.wait_until_free()?;
             let outcome = self.attempt(plan);
-            if let Err(Failure::Lasting(error)) = outcome {
-                return Err(error);
-            }
+            let outcome = match outcome {
+                Err(Failure::Lasting(error)) if !matches!(error, Error::Mirror(_)) => {
+                    return Err(error);
+                }
+                outcome => outcome,
+            };
             let is_right = self.settle()?;
             match outcome {
                 Err(failure) => self.session.back_off(failure)?,
@@ -276,7 +283,10 @@ impl<'a, 'b> Transfer<'a, 'b> {
 
     /// Proves a span and gives it to the storage. Returns whether it was right.
     fn store(&mut self, number: u32, bytes: &[u8]) -> Result<bool, SinkError> {
-        let Some(span) = self.hashes.prove_span(number, bytes) else { return Ok(false) };
+        let Some(span) = self.hashes.prove_span(number, bytes) else {
+            self.doubt_file_of(number);
+            return Ok(false);
+        };
         for block in span.blocks().filter(|block| !self.held.contains(*block)) {
             self.storage.take(self.sink, span.block(block, Vec::new()))?;
         }
@@ -289,10 +299,17 @@ impl<'a, 'b> Transfer<'a, 'b> {
             true => SinkError::DiskFull { needed: self.layout.length() - self.held_bytes },
             false => error.into(),
         })?;
-        if is_right {
-            self.note_stored(span);
+        match is_right {
+            true => self.note_stored(span),
+            false => self.doubt_file_of(span),
         }
         Ok(is_right)
+    }
+
+    fn doubt_file_of(&self, span: u32) {
+        let file = self.coding.span_range(span).start / mirror::CHUNK_BYTES;
+        let folder = mirror::part_folder(&self.owner, self.layout.object());
+        self.session.retries.doubt(&format!("{folder}/{file}"));
     }
 
     fn note_stored(&mut self, span: u32) {
