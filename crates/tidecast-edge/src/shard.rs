@@ -93,9 +93,11 @@ pub(crate) struct InFleet {
 
 impl InFleet {
     pub fn new(fleet: &Fleet, configured: TokenKeys) -> Self {
-        let (wall_clock, doubt, is_current) = Default::default();
-        let tokens = Tokens { fleet: fleet.clone(), configured, wall_clock, doubt, is_current };
-        Self { view: View::new(fleet), tokens }
+        let (wall_clock, doubt, is_current, complete_until) = Default::default();
+        let fleet = fleet.clone();
+        let view = View::new(&fleet);
+        let tokens = Tokens { fleet, configured, wall_clock, doubt, is_current, complete_until };
+        Self { view, tokens }
     }
 }
 
@@ -123,6 +125,8 @@ struct Tokens {
     /// How many seconds later it can be, while the edges' clocks are in dispute.
     pub doubt: u64,
     pub is_current: bool,
+    /// See [`Host::complete_until`].
+    pub complete_until: u64,
 }
 
 impl<S: Service, W: Surroundings> Shard<S, W> {
@@ -203,6 +207,10 @@ impl Tokens {
     fn follow(&mut self, now: Time) {
         (self.wall_clock, self.doubt) = in_seconds(self.fleet.wall_clock());
         self.is_current = self.fleet.is_current(now);
+        // It only needs to keep up with the clock, unless that has been set back.
+        if self.complete_until != self.wall_clock {
+            self.complete_until = self.fleet.complete_until().as_secs();
+        }
     }
 }
 
@@ -235,6 +243,10 @@ impl Host for Tokens {
 
     fn is_current(&self) -> bool {
         self.is_current
+    }
+
+    fn complete_until(&self) -> u64 {
+        self.complete_until
     }
 }
 

@@ -115,6 +115,14 @@ impl Fleet {
             && (mesh.gatekeeper.is_alone.load(Relaxed) || mesh.clocks.wall.is_borne_out(now))
     }
 
+    /// The time since 1970 before which the catalogue has every change: when the edge asked for the last quorum read
+    /// that it has applied.
+    pub fn complete_until(&self) -> Duration {
+        let clocks = &self.node.mesh.clocks;
+        let asked = clocks.timing().read_at();
+        asked.map_or(Duration::ZERO, |asked| clocks.wall.earliest_at(asked, tidecast_net::now()))
+    }
+
     /// Sends 1 to [`MAX_DATAGRAM`](crate::MAX_DATAGRAM) bytes to every other edge, unreliably. It never blocks.
     pub fn broadcast(&self, datagram: Bytes) {
         self.node.mesh.send_datagram(None, datagram);
@@ -344,6 +352,11 @@ impl Fleet {
     /// A list that the authority has not signed is ignored.
     pub fn learn_revocations(&self, lists: &str) {
         self.node.mesh.gatekeeper.learn(lists);
+    }
+
+    /// Changes whenever this edge learns of a revocation.
+    pub fn revocations_learnt(&self) -> watch::Receiver<u64> {
+        self.node.mesh.gatekeeper.learnt.subscribe()
     }
 
     /// Asks a majority whether a caller's certificate is revoked, which this edge may have missed.

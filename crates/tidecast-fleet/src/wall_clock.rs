@@ -163,9 +163,25 @@ impl WallClock {
 
     /// The earliest and the latest that the time can be.
     pub fn bounds(&self, now: Time) -> RangeInclusive<SystemTime> {
+        let (earliest, latest) = self.by_clocks(now);
+        UNIX_EPOCH + self.held_up(earliest, latest)..=UNIX_EPOCH + latest
+    }
+
+    /// The earliest that the time since 1970 can have been a short while ago.
+    pub fn earliest_at(&self, then: Time, now: Time) -> Duration {
+        let (earliest, latest) = self.by_clocks(now);
+        self.held_up(earliest.saturating_sub(now - then), latest.saturating_sub(now - then))
+    }
+
+    /// The earlier bound, which the last settled time holds up.
+    fn held_up(&self, earliest: Duration, latest: Duration) -> Duration {
+        earliest.max(latest.min(*self.reached.lock().unwrap()))
+    }
+
+    fn by_clocks(&self, now: Time) -> (Duration, Duration) {
         let (heard, all) = (self.heard(now, SILENT_AFTER), self.heard(now, Duration::MAX));
         let (own, (most_edges, quorum)) = (heard[0], *self.majorities.lock().unwrap());
-        let (earliest, latest) = match heard.len() {
+        match heard.len() {
             _ if all.len() == 1 => (own.own, own.own),
             // It admits no console now, but must not shut out the edges that it will need.
             1 => borne_out(all.iter().map(WallReading::remembered), majority(all.len())),
@@ -179,9 +195,7 @@ impl WallClock {
                     time.checked_sub(now.0).filter(|_| latest - earliest < AGREEMENT);
                 (earliest, latest)
             }
-        };
-        let earliest = earliest.max(latest.min(*self.reached.lock().unwrap()));
-        UNIX_EPOCH + earliest..=UNIX_EPOCH + latest
+        }
     }
 
     /// The time by which certificates expire. An edge that hears no other goes by no later time than its own clock.

@@ -39,9 +39,12 @@ impl Node {
         if now < member.reads.due && member.reads.term == member.term {
             return;
         }
-        // All edges read at the same moments of fleet time, so that the leader asks its quorum once for many.
-        let into_period = |time: FleetTime| (time.0.as_nanos() % READ_EVERY.as_nanos()) as u64;
-        let wait = |time| READ_EVERY - Duration::from_nanos(into_period(time));
+        // All edges read at the same moments, so that the leader asks its quorum once for many. Those include each
+        // whole second of the day, since a release waits for the first read after its time.
+        let into_period = |time: Duration| (time.as_nanos() % READ_EVERY.as_nanos()) as u64;
+        let wait = |FleetTime(time)| {
+            READ_EVERY - Duration::from_nanos(into_period(host.time_of_day().unwrap_or(time)))
+        };
         member.reads.due =
             now + self.clock.at(now).filter(|_| member.applied.serves).map_or(RETRY, wait);
         member.reads.term = member.term;

@@ -70,6 +70,11 @@ impl Timing {
         self.current_at.is_some_and(|at| now - at < CURRENT_FOR)
     }
 
+    /// When the edge asked for the last quorum read that it has applied.
+    pub fn read_at(&self) -> Option<Time> {
+        self.current_at
+    }
+
     /// Whether every epoch that begins from now on is closed to the consoles that were revoked at a position.
     pub fn has_locked_out(&self, revocation: Position, now: Time) -> bool {
         let due = (revocation.last_epoch_start + CLOCK_MARGIN).max(self.stragglers_until);

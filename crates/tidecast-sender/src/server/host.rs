@@ -28,6 +28,11 @@ pub trait Host {
     fn is_current(&self) -> bool {
         true
     }
+    /// The second, by [`Self::wall_clock`], before which the catalogue is known to have every change. A release or
+    /// a move that was due after it may have been called off, so it waits.
+    fn complete_until(&self) -> u64 {
+        u64::MAX
+    }
     /// Whether the edge's own certificate has expired.
     fn has_expired(&self) -> bool {
         false
@@ -142,5 +147,9 @@ impl Connections for Hosted<'_> {
 
     fn is_current(&self) -> bool {
         self.host.is_current()
+    }
+
+    fn complete_until(&self) -> u64 {
+        self.host.complete_until()
     }
 }

@@ -92,6 +92,19 @@ pub(super) fn released(title: &Title, identity: &Identity, wall_clock: u64) -> R
     }
 }
 
+/// Whether a release or a move that concerns this console has come due since the edge last asked a majority. It may
+/// have been called off at the last moment, so the console gets neither answer until the edge has asked again.
+pub(super) fn awaits_quorum_read(
+    moment: Moment<'_>,
+    identity: &Identity,
+    connections: &dyn Connections,
+) -> bool {
+    let (known, now) = (connections.complete_until(), connections.time_of_day().earliest);
+    known < now
+        && !identity.is_early()
+        && identity.release_times(moment.catalogue).any(|at| known < at && at <= now)
+}
+
 /// The edges' addresses in a console's family.
 pub(super) fn edges(Moment { catalogue, .. }: Moment<'_>, console: IpAddr) -> Vec<SocketAddr> {
     catalogue.edges_on(catalogue.stack_of(console)).values().copied().collect()

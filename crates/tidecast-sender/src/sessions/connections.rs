@@ -57,4 +57,8 @@ pub trait Connections {
     fn is_current(&self) -> bool {
         true
     }
+    /// See [`Host::complete_until`](crate::Host::complete_until).
+    fn complete_until(&self) -> u64 {
+        u64::MAX
+    }
 }

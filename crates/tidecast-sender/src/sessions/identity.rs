@@ -234,6 +234,15 @@ impl Identity {
         self.has_begun &= last.as_ref() == self.branch.is_some().then_some(&self.name);
     }
 
+    /// The times of the release and the moves on which its title, and its right to that, depend.
+    pub fn release_times<'a>(&'a self, catalogue: &'a Catalogue) -> impl Iterator<Item = u64> {
+        let covering = self.cover.iter().flat_map(|branches| branches.iter());
+        let branches = self.branch.as_deref().into_iter().chain(covering);
+        let moves =
+            branches.filter_map(|name| Some(catalogue.branches.get(name)?.next.as_ref()?.at));
+        moves.chain(catalogue.titles.get(&self.name).and_then(|title| title.release_at))
+    }
+
     /// Whether it may have its title before the release.
     pub fn is_early(&self) -> bool {
         !matches!(self.voucher, Voucher::TokenKey(..))

@@ -19,6 +19,7 @@ mod pacing;
 mod reach;
 mod recorder;
 mod relays;
+mod releases;
 mod session_table;
 mod test_shard;
 mod tokens;

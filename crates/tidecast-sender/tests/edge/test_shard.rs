@@ -10,7 +10,7 @@ use tidecast_wire::allowance::Allowance;
 use tidecast_wire::catalogue::{Branch, Catalogue, Title};
 use tidecast_wire::frame::Frame;
 use tidecast_wire::grace::GraceProof;
-use tidecast_wire::ids::ChannelId;
+use tidecast_wire::ids::{ChannelId, Name};
 use tidecast_wire::key_pass::KeyPass;
 use tidecast_wire::message::{
     ChannelStatus, Measurements, Message, Notice, Offer, Request, ToConsole, ToEdge,
@@ -63,6 +63,8 @@ pub struct Transcript {
     pub wall_clock: u64,
     pub clock_doubt: u64,
     pub is_stale: bool,
+    /// When the edge last asked a majority, if it has not just done so.
+    pub last_read: Option<u64>,
     /// Whether no console's acknowledgements are seen.
     pub is_deaf: bool,
     /// The consoles whose queued data was given up.
@@ -174,6 +176,10 @@ impl Connections for Transcript {
     fn is_current(&self) -> bool {
         !self.is_stale
     }
+
+    fn complete_until(&self) -> u64 {
+        self.last_read.unwrap_or(self.wall_clock)
+    }
 }
 
 /// A lone edge with two session tables, of which the first has the even session IDs and always runs first.
@@ -226,13 +232,18 @@ impl TestShard {
     }
 
     pub fn hello_for(&mut self, title: usize, session_id: SessionId, token: &str) -> Told {
+        self.ask_for(title_name(title), session_id, token)[0]
+    }
+
+    /// Says hello, which may get no answer yet.
+    pub fn ask_for(&mut self, name: Name, session_id: SessionId, token: &str) -> Vec<Told> {
         self.consoles = self.consoles.max(session_id + 1);
         self.session_tables[session_id % 2].connect(self.edge.now, session_id);
         self.say(
             session_id,
             Request::Hello {
                 token: token.into(),
-                name: title_name(title),
+                name,
                 grace: self.transcript.grace,
                 max_channels: self.transcript.max_channels,
                 only_looks: None,
@@ -240,7 +251,7 @@ impl TestShard {
                 installed: None,
                 knows_runs: self.transcript.knows_runs,
             },
-        )[0]
+        )
     }
 
     /// Admits a console, puts it on the channel.

@@ -12,7 +12,7 @@ use crate::base::moment::Moment;
 use crate::base::places::{CONNECTIONS_PER_IDENTITY, Place};
 use crate::base::tuning::PUBLISHERS_PLACES;
 use crate::links::DownloadId;
-use crate::sessions::admission::{in_service, inside, released, standing};
+use crate::sessions::admission::{awaits_quorum_read, in_service, inside, released, standing};
 use crate::sessions::connections::{Connections, SessionId};
 use crate::sessions::identity::Identity;
 use crate::sessions::key_slots::lead_of;
@@ -57,7 +57,9 @@ impl SessionTable {
                 Ok(())
             }
             Err(reason @ (Refusal::UnknownTitle | Refusal::NotReleased)) => {
-                let place = shared.places.take(&identity.console, room).ok_or(reason)?;
+                let is_due = awaits_quorum_read(moment, &identity, connections);
+                let if_full = if is_due { Refusal::Overloaded } else { reason };
+                let place = shared.places.take(&identity.console, room).ok_or(if_full)?;
                 let links = &self.fleet_view.links;
                 let link = links.map.link(links.link_of(address_of(session_id, connections)));
                 // One that was sent back to wait has not failed.
@@ -117,6 +119,9 @@ impl SessionTable {
     ) -> Result<&'a Arc<Title>, Refusal> {
         let title = standing(moment, &self.fleet_view, identity)?;
         released(title, identity, connections.time_of_day().earliest)?;
+        if awaits_quorum_read(moment, identity, connections) {
+            return Err(Refusal::NotReleased);
+        }
         if self.fleet_view.sources.contains_key(&title.id()) && blocks.holds(&title.copy()) {
             Ok(title)
         } else if self.shared.stats.faults.is_lost(&identity.name) {

@@ -13,7 +13,7 @@ use crate::base::moment::Moment;
 use crate::base::tuning::{HOLD, LONG_ABSENCE, SLOWEST_SWEEP, SWEEP, SWEPT_AT_ONCE, TURNS_AT_ONCE};
 use crate::channels::Urgency;
 use crate::channels::fitness::Fit;
-use crate::sessions::admission::{in_service, may_be_stale};
+use crate::sessions::admission::{awaits_quorum_read, in_service, may_be_stale};
 use crate::sessions::connections::{Connections, SessionId, Tell};
 use crate::sessions::session::Context;
 use crate::sessions::silence::{Verdict, hold_off};
@@ -167,6 +167,9 @@ impl SessionTable {
                 if !waiter.review(at, (&self.shared, &self.fleet_view), tell)? {
                     *rest = waiter.rest(self.outlook);
                     return Ok(());
+                }
+                if awaits_quorum_read(moment, &waiter.identity, connections) {
+                    return in_service(moment, &self.fleet_view, connections);
                 }
                 // Those that it had no time for come in as newcomers do, only if there is room.
                 if self.offers > 0
