@@ -20,7 +20,12 @@ impl Minio {
 
     /// Starts it on `folder`. Its port is fixed, so call this [in a private network](crate::in_private_network).
     pub fn start(folder: &Path) -> Self {
-        let [(_, endpoint), (_, user), (_, password)] = Self::ENVIRONMENT;
+        Self::start_with(folder, Self::ENVIRONMENT)
+    }
+
+    /// The same, taking only the key in these variables.
+    pub fn start_with(folder: &Path, environment: [(&str, &str); 3]) -> Self {
+        let [(_, endpoint), (_, user), (_, password)] = environment;
         fs::create_dir_all(folder.join("data").join(Self::BUCKET)).unwrap();
         let mut command = Command::new("minio");
         command.args(["server", "--quiet", "--address", "127.0.0.1:9000"]).arg(folder.join("data"));

@@ -10,7 +10,9 @@ use clap::{ArgGroup, Args, Subcommand};
 use serde::Serialize;
 use tidecast_edge::admin::{self, Client, Step};
 use tidecast_trust::units::Span;
-use tidecast_trust::{CERTIFICATE_LIFE, Certificate, FleetDir, KeyAndCertificate, Role, Serial};
+use tidecast_trust::{
+    ArchiveAddress, CERTIFICATE_LIFE, Certificate, FleetDir, KeyAndCertificate, Role, Serial,
+};
 use tidecast_wire::ids::EdgeId;
 
 use crate::studio_names::StudioNames;
@@ -349,6 +351,9 @@ impl Revoke {
                 )?,
             }
         }
+        if !shut_out.is_empty() {
+            explain_store(fleet)?;
+        }
         if serials.is_empty() {
             say!("No certificate is superseded")?;
         }
@@ -374,6 +379,23 @@ impl Revoke {
         }
         Ok(())
     }
+}
+
+/// An edge that is revoked stops using the archive, but only the archive's own server can hold a thief to that.
+fn explain_store(fleet: &FleetDir) -> Result<()> {
+    let step = match fleet.archive()? {
+        ArchiveAddress::Server(_) => return Ok(()),
+        ArchiveAddress::Folder(_) => "take its access to that folder away at the file server",
+        ArchiveAddress::Bucket { .. } => {
+            "give the other edges a new access key, restart them one at a time, and delete the old key"
+        }
+    };
+    note!(
+        "If the host was stolen, shut it out of the archive {} before you publish again: {step}. Until \
+         then, a thief can read and write the fleet's history, which has the keys of preloads",
+        fleet.archive()?
+    );
+    Ok(())
 }
 
 /// Revokes certificates in the folder and in the running fleet. `shut_out` are the edges that use them.

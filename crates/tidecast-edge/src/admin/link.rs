@@ -55,6 +55,11 @@ impl Link {
         admin_connect_patiently(fleet, edge).await.map(Self).map_err(failure)
     }
 
+    /// Fails, and sends nothing more, if the folder now knows the edge to be revoked.
+    pub fn check(&self, fleet: &FleetDir) -> Answer<()> {
+        self.0.check(fleet).map_err(failure)
+    }
+
     /// Sends a request, and leaves the stream open for whatever follows it.
     pub async fn start(&self, request: &Request) -> Answer<(SendStream, RecvStream)> {
         let (mut send, receive) = self.0.open(Service::Admin).await.map_err(silent)?;

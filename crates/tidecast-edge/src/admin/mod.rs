@@ -5,6 +5,7 @@ mod certificates;
 mod client;
 mod disk_faults;
 mod finished;
+mod guard;
 mod history;
 mod link;
 mod maintenance;

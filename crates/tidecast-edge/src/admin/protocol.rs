@@ -161,6 +161,8 @@ pub(super) enum Request {
     IsRevoked { console: ConsoleId },
     /// [`Done`], once the history has these lists, which are in PEM.
     RevokeCertificates { stamp: Stamp, lists: String },
+    /// [`RevokedCertificates`], again whenever the edge learns of more.
+    FollowRevocations {},
     /// [`TimeOfDay`], by the edges' clocks.
     TimeOfDay {},
     /// [`Members`](tidecast_fleet::Members).
@@ -235,6 +237,7 @@ impl Request {
                 | Self::LeaveArchive { .. }
                 | Self::Offer { .. }
                 | Self::NoteLoss { .. }
+                | Self::FollowRevocations {}
                 | Self::TimeOfDay {}
         )
     }
@@ -477,6 +480,12 @@ impl Head {
     pub fn stamp(&self) -> Stamp {
         Stamp { began: self.time, ..Stamp::new(self.place) }
     }
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) struct RevokedCertificates {
+    /// In PEM.
+    pub lists: String,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

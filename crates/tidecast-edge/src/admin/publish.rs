@@ -19,6 +19,7 @@ use tidecast_wire::ids::{EdgeId, Name, ObjectId};
 use tidecast_wire::layout::Layout;
 use tokio::time::timeout;
 
+use super::guard::Guard;
 use super::link::{ask_edge, ask_fleet};
 use super::protocol::{Basis, BuildIndex, Listed, Prepared, PublishOptions, Request};
 use super::spread::{Spread, Supply, is_kept};
@@ -139,7 +140,7 @@ async fn revoked_by_most(fleet: &FleetDir, request: &Request, edges: &[EdgeId]) 
 }
 
 struct Publish {
-    fleet: FleetDir,
+    guard: Guard,
     name: Name,
     options: PublishOptions,
     prepared: Prepared,
@@ -156,8 +157,9 @@ impl Publish {
         let prepared: Prepared = ask_fleet(fleet, &request).await?;
         // Connections go by the folder's list, and another admin may have added to the fleet's.
         let others = revoked_by_most(fleet, &request, &prepared.edges).await;
-        let fleet = fleet.having_heard(&(others + &prepared.revoked));
-        let publish = Self { fleet, name, options, prepared };
+        let guard =
+            Guard::start(fleet.having_heard(&(others + &prepared.revoked)), &prepared.edges);
+        let publish = Self { guard, name, options, prepared };
         publish.check_name(|existing| existing.bytes == length)?;
         publish.prepared.existing.iter().try_for_each(|title| check_channels(title, options))?;
         Ok(publish)
@@ -180,13 +182,13 @@ impl Publish {
     ) -> Result<Published, Error> {
         self.check_name(|existing| existing.object == layout.object().to_string())?;
         // The edges keep the object while `spread` lives, which is until the log has answered.
-        let start = |edges| Spread::start(&self.fleet, &self.name, layout, edges);
+        let start = |edges| Spread::start(&self.guard, &self.name, layout, edges);
         let mut spread = start(&self.prepared.edges);
         let mut held_by = spread.to_majority(source, progress).await?;
         source.map_or(Ok(()), |source| source.file.check_unchanged())?;
         let (stage, total_bytes) = (Stage::Listing, layout.length());
         progress(Progress { stage, done_bytes: total_bytes, total_bytes });
-        if !is_kept(&self.fleet, &self.name, layout, &self.prepared.edges).await {
+        if !is_kept(&self.guard.fleet(), &self.name, layout, &self.prepared.edges).await {
             spread = start(&self.prepared.edges);
             held_by = spread.to_majority(source, progress).await?;
         }
@@ -197,10 +199,12 @@ impl Publish {
             options: self.options,
             index,
         };
-        let Listed { title, edges } = ask_fleet(&self.fleet, &request).await?;
+        let Listed { title, edges } = ask_fleet(&self.guard.fleet(), &request).await?;
         let title = as_asked(title, self.options)?;
         // The edges may have changed meanwhile, or the command may have been paused again.
-        if edges != self.prepared.edges || !is_kept(&self.fleet, &self.name, layout, &edges).await {
+        if edges != self.prepared.edges
+            || !is_kept(&self.guard.fleet(), &self.name, layout, &edges).await
+        {
             spread = start(&edges);
             held_by = spread.to_majority(source, progress).await.map_err(|error| match error {
                 Error::NotStored { edges, .. } => Error::Refused(format!(

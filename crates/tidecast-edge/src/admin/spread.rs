@@ -20,8 +20,9 @@ use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 
+use super::guard::Guard;
 use super::link::{EDGE_WAIT, FLEET_WAIT, Link, RETRY, answer, ask_edge};
-use super::protocol::{Answer, Basis, Done, Failure, Queued, Request};
+use super::protocol::{Basis, Done, Failure, Queued, Request};
 use super::{Error, Progress, Stage, majority};
 
 /// If the edges pass nothing on for this long, the file is sent to another of them.
@@ -41,22 +42,22 @@ pub(super) struct Supply {
 
 /// An object that the edges are holding. Dropping this lets them free it, unless it is listed.
 pub(super) struct Spread<'a> {
-    fleet: &'a FleetDir,
+    guard: &'a Guard,
     name: &'a Name,
     copies: watch::Sender<Copies>,
     _holds: JoinSet<()>,
 }
 
 impl<'a> Spread<'a> {
-    pub fn start(fleet: &'a FleetDir, name: &'a Name, layout: Layout, edges: &[EdgeId]) -> Self {
+    pub fn start(guard: &'a Guard, name: &'a Name, layout: Layout, edges: &[EdgeId]) -> Self {
         let unheard = |&edge| (edge, Err("no answer".to_owned()));
         let copies =
             Copies { layout, edges: edges.iter().map(unheard).collect(), grew: Instant::now() };
         let copies = watch::Sender::new(copies);
         let hold = || Request::Hold { name: name.clone(), layout };
         let holds =
-            edges.iter().map(|&edge| keep_holding(fleet.clone(), edge, hold(), copies.clone()));
-        Self { fleet, name, _holds: holds.collect(), copies }
+            edges.iter().map(|&edge| keep_holding(guard.clone(), edge, hold(), copies.clone()));
+        Self { guard, name, _holds: holds.collect(), copies }
     }
 
     /// Returns the edges that have synced and precoded the object, once they are a majority.
@@ -90,7 +91,9 @@ impl<'a> Spread<'a> {
             let before = copy();
             let is_of_use = in_vain.values().sum::<u32>() < TRIES_WITH_BASIS;
             let basis = source.basis.as_ref().filter(|_| is_of_use);
-            if let Err(error) = self.upload((&source.file, basis), edge, runs).await {
+            let upload =
+                async |link: &Link| Ok(self.upload((&source.file, basis), link, runs).await);
+            if let Ok(Err(error)) = self.guard.with_link(edge, upload).await {
                 return error;
             }
             sleep(RETRY).await;
@@ -102,10 +105,9 @@ impl<'a> Spread<'a> {
     async fn upload(
         &self,
         (source, basis): (&SourceFile, Option<&Basis>),
-        edge: EdgeId,
+        link: &Link,
         runs: Runs,
     ) -> Result<(), tidecast_store::Error> {
-        let Ok(link) = Link::connect_patiently(self.fleet, edge).await else { return Ok(()) };
         let request = Request::Upload {
             name: Some(self.name.clone()),
             layout: source.layout(),
@@ -181,16 +183,10 @@ pub(super) async fn is_kept(
 }
 
 /// Follows one edge's copy, through restarts of the edge.
-async fn keep_holding(
-    fleet: FleetDir,
-    edge: EdgeId,
-    request: Request,
-    copies: watch::Sender<Copies>,
-) {
+async fn keep_holding(guard: Guard, edge: EdgeId, request: Request, copies: watch::Sender<Copies>) {
     let note = |copy| copies.send_modify(|copies| copies.note(edge, copy));
     loop {
-        let followed: Answer<String> = async {
-            let link = Link::connect_patiently(&fleet, edge).await?;
+        let follow = async |link: &Link| {
             let (_keep_open, mut receive) = link.start(&request).await?;
             loop {
                 match answer(&mut receive).await? {
@@ -198,9 +194,8 @@ async fn keep_holding(
                     state => note(Ok(state)),
                 }
             }
-        }
-        .await;
-        match followed {
+        };
+        match guard.with_link(edge, follow).await {
             Err(Failure::Refused(cause)) if cause == REFUSAL_OF_0_6 => {
                 let cause =
                     "it runs version 0.6, and this upload needs the operator to upgrade every edge";

@@ -93,6 +93,9 @@ pub enum ArchiveError {
         "the archive lacks entry {0}, which another edge has written to its own: this is only a copy, or it was rolled back"
     )]
     Lacks(u64),
+    /// An edge that has been shut out must learn no later change.
+    #[error("this edge's certificate is revoked, so it no longer uses the archive")]
+    Revoked,
     /// One of its entries can't be used.
     #[error("the archive's {0}")]
     Entry(#[from] BadEntry),

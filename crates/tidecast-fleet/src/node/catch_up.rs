@@ -12,9 +12,9 @@ use super::answers::offer_orphans;
 use super::host::{Host, Rule, within};
 use super::message::Message;
 use super::state::Node;
-use crate::archive::Tail;
+use crate::archive::{ArchiveError, Tail};
 use crate::copy::Notes;
-use crate::history::chain::BadEntry;
+use crate::history::chain::{BadEntry, Chain};
 use crate::history::entry::Place;
 use crate::history::seal::Flaw;
 
@@ -64,15 +64,18 @@ impl Node {
         tail: &Tail,
         is_whole: bool,
         host: &mut dyn Host,
-    ) -> Result<bool, BadEntry> {
-        let mut chain = self.chain.clone();
-        match tail.extend(&mut chain) {
-            Ok(()) => self.chain = chain,
-            Err(BadEntry { flaw: Flaw::Diverges, .. }) if !is_whole => return Ok(false),
-            Err(bad) if bad.flaw == Flaw::Diverges && !host.breaks(Rule::DropLosingTail) => {
+    ) -> Result<bool, ArchiveError> {
+        match extended(self.chain.clone(), tail, host) {
+            Ok(chain) => self.chain = chain,
+            Err(ArchiveError::Entry(bad)) if bad.flaw == Flaw::Diverges => {
+                if !is_whole {
+                    return Ok(false);
+                } else if host.breaks(Rule::DropLosingTail) {
+                    return Err(bad.into());
+                }
                 self.drop_tail(tail, bad, host)?;
             }
-            Err(bad) => return Err(bad),
+            Err(error) => return Err(error),
         }
         self.saver.hear_of(tail.archive);
         self.review_group(true, host);
@@ -86,11 +89,11 @@ impl Node {
         tail: &Tail,
         fork: BadEntry,
         host: &mut dyn Host,
-    ) -> Result<(), BadEntry> {
+    ) -> Result<(), ArchiveError> {
         // An archive that was rolled back under a late put may contradict itself, past the chain's end.
-        let mut chain = self.chain.prefix(self.chain.head().slot.min(fork.slot - 1));
-        let seen = chain.head();
-        tail.extend(&mut chain)?;
+        let shared = self.chain.prefix(self.chain.head().slot.min(fork.slot - 1));
+        let seen = shared.head();
+        let chain = extended(shared, tail, host)?;
         self.dissolve("the archive holds another history", host);
         let orphans = self.chain.orphans(seen, &chain);
         let left = Notes { indexes: self.chain.indexes_of(&orphans), orphans, ..Notes::default() };
@@ -100,7 +103,7 @@ impl Node {
             && !host.breaks(Rule::StopAtConflict)
         {
             offer_orphans(&left, chain.state(), host);
-            return Err(fork);
+            return Err(fork.into());
         }
         let lost = fork.slot..=self.chain.head().slot;
         tracing::warn!(?lost, "giving up entries whose slots the archive holds differently");
@@ -134,5 +137,16 @@ impl Node {
         if let Some(seat) = seat.filter(|seat| self.cold_start.redeem(*seat)) {
             self.take_seat(seat, host);
         }
+    }
+}
+
+/// A chain with the archive's later entries. An edge that they show to be revoked keeps none of them, since they may
+/// hold what was published after that.
+fn extended(mut chain: Chain, tail: &Tail, host: &mut dyn Host) -> Result<Chain, ArchiveError> {
+    let head = chain.head();
+    tail.extend(&mut chain)?;
+    match chain.head() != head && host.is_revoked_by(chain.state()) {
+        true => Err(ArchiveError::Revoked),
+        false => Ok(chain),
     }
 }

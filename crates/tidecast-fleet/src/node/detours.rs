@@ -19,6 +19,7 @@ use super::state::detours::Detour;
 use crate::archive::ArchiveRequest;
 use crate::copy::CopyWrite;
 use crate::error::Error;
+use crate::history::state::State;
 
 const ASK_EVERY: Duration = Duration::from_millis(300);
 /// The leader's own report gets this much longer than another edge's.
@@ -142,6 +143,10 @@ impl Host for Routed<'_> {
 
     fn answer(&mut self, call: u64, answer: Result<Answer, Error>) {
         self.host.answer(call, answer);
+    }
+
+    fn is_revoked_by(&mut self, state: &State) -> bool {
+        self.host.is_revoked_by(state)
     }
 
     fn breaks(&self, rule: Rule) -> bool {

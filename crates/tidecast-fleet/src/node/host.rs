@@ -15,6 +15,7 @@ use crate::copy::CopyWrite;
 use crate::error::Error;
 use crate::history::chain::Checkpointed;
 use crate::history::entry::Place;
+use crate::history::state::State;
 
 /// A node's clock, peers, disk and archive. No method may block.
 pub trait Host {
@@ -38,6 +39,11 @@ pub trait Host {
 
     /// Ends the [`Input::Call`] with this number.
     fn answer(&mut self, call: u64, answer: Result<Answer, Error>);
+
+    /// Whether the edge's own certificate is revoked, once it has learnt of the lists in this state.
+    fn is_revoked_by(&mut self, _: &State) -> bool {
+        false
+    }
 
     /// Only a simulation breaks a rule, to show that its checks notice.
     fn breaks(&self, _: Rule) -> bool {

@@ -11,12 +11,13 @@ use tidecast_wire::time::Time;
 use tokio::sync::mpsc;
 
 use super::handle::Event;
-use crate::archive::ArchiveRequest;
 use crate::archive::following::Following;
+use crate::archive::{ArchiveError, ArchiveRequest};
 use crate::copy::{CopyWrite, LocalCopy};
 use crate::error::Error;
+use crate::history::state::State;
 use crate::node::{Answer, Host, Input, Message};
-use crate::transport::datagram::Clocks;
+use crate::transport::mesh::Mesh;
 
 /// The room on the disk is measured this often, and after each write.
 const MEASURE_EVERY: Duration = Duration::from_millis(250);
@@ -25,7 +26,7 @@ pub struct Machine {
     /// Straight from the kernel: a generator in memory would repeat itself in a cloned machine.
     random: UnwrapErr<OsRng>,
     archive: Arc<Following>,
-    clocks: Arc<Clocks>,
+    mesh: Arc<Mesh>,
     writes: blocking::Sender<CopyWrite>,
     events: mpsc::Sender<Event>,
     /// These wait until the application can see the state that they tell of.
@@ -38,7 +39,7 @@ impl Machine {
     pub fn new(
         mut copy: LocalCopy,
         archive: Arc<Following>,
-        clocks: Arc<Clocks>,
+        mesh: Arc<Mesh>,
         events: mpsc::Sender<Event>,
     ) -> std::io::Result<Self> {
         let ((writes, queue), written) = (blocking::channel(), events.clone());
@@ -59,7 +60,7 @@ impl Machine {
             }
         })?;
         let (messages, answers) = Default::default();
-        Ok(Self { random: OsRng.unwrap_err(), archive, clocks, writes, events, messages, answers })
+        Ok(Self { random: OsRng.unwrap_err(), archive, mesh, writes, events, messages, answers })
     }
 }
 
@@ -69,7 +70,7 @@ impl Host for Machine {
     }
 
     fn time_of_day(&self) -> Option<Duration> {
-        self.clocks.wall.agreed(self.now())
+        self.mesh.clocks.wall.agreed(self.now())
     }
 
     fn random(&mut self) -> &mut dyn RngCore {
@@ -86,13 +87,23 @@ impl Host for Machine {
 
     fn ask_archive(&mut self, request: ArchiveRequest) {
         let (archive, events) = (self.archive.clone(), self.events.clone());
+        let is_revoked = self.mesh.gatekeeper.is_own_revoked();
         tokio::spawn(async move {
-            let reply = archive.perform(request).await;
+            let reply = match is_revoked {
+                true => Err(ArchiveError::Revoked),
+                false => archive.perform(request).await,
+            };
             events.send(Event::Input(Input::Archive(reply))).await.ok();
         });
     }
 
     fn answer(&mut self, call: u64, answer: Result<Answer, Error>) {
         self.answers.push((call, answer));
+    }
+
+    fn is_revoked_by(&mut self, state: &State) -> bool {
+        let gatekeeper = &self.mesh.gatekeeper;
+        state.revoked_certificates.iter().for_each(|lists| gatekeeper.learn(lists));
+        gatekeeper.is_own_revoked()
     }
 }

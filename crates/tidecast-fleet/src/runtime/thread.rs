@@ -98,8 +98,7 @@ fn start(
         for_edge_at(&place, credentials.clone()).ok().map(with_deadlines)
     }));
     let (events, queue) = mpsc::channel(EVENT_QUEUE);
-    let machine =
-        Machine::new(copy, archive, mesh.clocks.clone(), events.clone()).map_err(cant_start)?;
+    let machine = Machine::new(copy, archive, mesh.clone(), events.clone()).map_err(cant_start)?;
     let driver = Driver::new(node, machine, mesh.clone());
     let (catalogue, view) = (driver.catalogue.subscribe(), driver.view.subscribe());
     let (arrivals, inbox) = listen(mesh.clone());

@@ -68,6 +68,26 @@ async fn a_revoked_edges_open_streams_end_both_ways_and_it_learns_no_later_chang
 }
 
 #[tokio::test]
+async fn a_revoked_edge_takes_no_later_change_from_the_archive_even_if_it_was_down() {
+    let mut cluster = Cluster::start(3).await;
+    let certificate = cluster.edge(1).credentials().certificate();
+    cluster.stop([1]).await;
+    cluster.settle_among(&[0, 2]).await;
+    revoke(&cluster, &certificate, &[0, 2]);
+    fs::remove_file(cluster.dir.path().join("edge-1/revoked.crl")).unwrap();
+    let lists = cluster.dir.revocations().unwrap().to_pem();
+    cluster.edit(0, Edit::RevokeCertificates(lists)).await.unwrap();
+    let title = cluster.publish(0).await.unwrap();
+    cluster.isolate(&[1]);
+    cluster.run([1]).await;
+    let knows_title = || cluster.edge(1).committed().catalogue.titles.contains_key(&title);
+    let has_stopped =
+        || cluster.edge(1).status().archive_fault.is_some_and(|it| it.contains("is revoked"));
+    until("it has read the archive", || has_stopped() || knows_title()).await;
+    assert!(!knows_title());
+}
+
+#[tokio::test]
 async fn an_edge_that_was_cut_off_does_nothing_for_an_admin_who_was_revoked_meanwhile() {
     let cluster = Cluster::start(3).await;
     let admin = cluster.dir.admin_certificate().unwrap();

@@ -41,6 +41,15 @@ impl AdminConnection {
         }
     }
 
+    /// Closes the connection, with all that it has yet to send, if the folder knows the edge's certificate to be revoked.
+    pub fn check(&self, fleet: &FleetDir) -> Result<(), Error> {
+        if fleet.revocations()?.contains(&peer_certificate(&self.0)?) {
+            self.0.close(0u8.into(), SHOWS_REVOKED.as_bytes());
+            return Err(Error::ShutOut(SHOWS_REVOKED.into()));
+        }
+        Ok(())
+    }
+
     /// The edge's reason, if it has closed the connection because of the operator's certificate.
     pub fn why_shut_out(&self) -> Option<Error> {
         why_shut_out(&self.0)
@@ -89,10 +98,8 @@ async fn connect(
     } else {
         dialer.dial_briefly().await?
     };
-    match fleet.revocations()?.contains(&peer_certificate(&connection)?) {
-        true => Err(Error::ShutOut(SHOWS_REVOKED.into())),
-        false => Ok(AdminConnection(connection)),
-    }
+    let connection = AdminConnection(connection);
+    connection.check(fleet).map(|()| connection)
 }
 
 async fn dial_patiently(dialer: &Dialer, from: IpAddr) -> Result<Connection, Error> {

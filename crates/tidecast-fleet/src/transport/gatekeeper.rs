@@ -49,6 +49,11 @@ impl Gatekeeper {
         }
     }
 
+    /// Whether the certificate that this edge shows is known to be revoked.
+    pub fn is_own_revoked(&self) -> bool {
+        self.credentials.is_revoked(&self.credentials.certificate())
+    }
+
     pub fn check(&self, certificate: &Certificate) -> Result<(), Error> {
         let shut_out =
             |why| Err(Error::ShutOut(format!("the certificate of {} {why}", certificate.holder)));

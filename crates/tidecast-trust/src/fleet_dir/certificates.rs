@@ -156,8 +156,9 @@ impl FleetDir {
 
     /// The same folder, knowing of these revocations in PEM too. It writes nothing, so it may be read-only.
     pub fn having_heard(&self, revoked: &str) -> Self {
-        let revoked = self.parse_revocations(revoked).unwrap_or_default();
-        Self { heard: Heard { revoked, ..self.heard.clone() }, ..self.clone() }
+        let mut informed = self.clone();
+        informed.heard.revoked.merge(&self.parse_revocations(revoked).unwrap_or_default());
+        informed
     }
 
     /// Reads revocations in PEM that an edge has sent.

@@ -2,6 +2,7 @@
 
 use std::fs;
 
+use rustix::process::Signal;
 use tidecast_testing::{Minio, in_private_network};
 
 use crate::harness::{Running, Workdir, wait_for};
@@ -140,6 +141,46 @@ fn a_bucket_keeps_a_ban_through_the_loss_of_every_disk() {
         work.tool("sh", &["-c", "rm -r fleet/edge-*/data fleet/history"]);
         let _edges = start_edges();
         work.refuse(&get("patch", "den"), "withdrawn");
+    });
+}
+
+#[test]
+fn revoking_an_edge_names_the_step_that_shuts_its_host_out_of_a_bucket_and_that_step_works() {
+    in_private_network(|| {
+        let (work, stolen_key) = (Workdir::new(), Minio::ENVIRONMENT);
+        let new_key = [stolen_key[0], stolen_key[1], ("AWS_SECRET_ACCESS_KEY", "another-secret")];
+        let start = |arguments: &str, key| work.spawn(work.command(arguments).envs(key));
+        let start_edge = |id, key| start(&format!("edge --config fleet/edge-{id}/edge.toml"), key);
+        let server = Minio::start(&work.path("s3"));
+        let init = format!("{INIT},127.0.0.5 --archive s3://{}/fleets", Minio::BUCKET);
+        start(&init, stolen_key).succeed();
+        let mut edges = [0, 1, 2, 3].map(|id| start_edge(id, stolen_key));
+        work.run("status --fleet fleet --wait 60s");
+
+        let mut revoke = start("certificate revoke --fleet fleet edge-0", stolen_key);
+        revoke.succeed();
+        assert!(revoke.printed().contains("delete the old key"), "{}", revoke.printed());
+        edges[0].wait_to_print("no longer uses the archive");
+        edges[0].stop(Signal::TERM);
+        let [(_, endpoint), (_, user), (_, secret)] = stolen_key;
+        let (user, bucket) = (format!("{user}:{secret}"), format!("{endpoint}/{}", Minio::BUCKET));
+        let thief = |method: &str, path: &str| {
+            let signed = ["-q", "--aws-sigv4", "aws:amz:us-east-1:s3", "--user", &user];
+            let quiet = ["-s", "--noproxy", "*", "-o", "/dev/null", "-w", "%{http_code}"];
+            let request = ["-X", method, "--data", "", &format!("{bucket}{path}")];
+            work.tool("curl", &[&signed[..], &quiet, &request].concat())
+        };
+        assert_eq!([thief("GET", ""), thief("PUT", "/note")], ["200", "200"]);
+
+        drop(server);
+        let _server = Minio::start_with(&work.path("s3"), new_key);
+        for (id, edge) in edges.iter_mut().enumerate().skip(1) {
+            edge.stop(Signal::TERM);
+            *edge = start_edge(id, new_key);
+            work.wait_until_serving(id as u16);
+        }
+        work.publish("sequel", 1000);
+        assert_eq!([thief("GET", ""), thief("PUT", "/note")], ["403", "403"]);
     });
 }
 

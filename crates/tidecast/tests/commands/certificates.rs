@@ -288,9 +288,19 @@ fn a_named_admin_sends_nothing_to_an_edge_that_the_owner_has_revoked() {
     work.run("certificate issue-admin --fleet fleet ana --dir ana");
     work.run("certificate revoke --fleet fleet edge-0");
     work.write("secret", 1000);
+    let secret = fs::read(work.path("secret")).unwrap();
     work.run("publish --fleet ana secret --name secret --release-in 48h");
     assert!(!work.path("ana/revoked.crl").exists(), "a read-only folder could not publish");
-    assert_eq!(work.tool("find", &["fleet/edge-0/data/objects", "-name", "data"]), "");
+    let has_secret = |edge: u16| {
+        let files =
+            work.tool("find", &[&format!("fleet/edge-{edge}/data/objects"), "-name", "data"]);
+        files.lines().any(|file| fs::read(work.path(file)).is_ok_and(|it| it.starts_with(&secret)))
+    };
+    wait_for("the other edges' copies", || has_secret(1) && has_secret(2));
+    // From then on it has no way to hear of the title.
+    let log = || fs::read_to_string(work.path("fleet/edge-0/edge.log")).unwrap();
+    wait_for("it to give up the archive", || log().contains("no longer uses the archive"));
+    assert!(!has_secret(0));
 }
 
 #[test]

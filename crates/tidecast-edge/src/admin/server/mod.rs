@@ -25,7 +25,8 @@ use super::finished::Finished;
 use super::maintenance::{LONGEST_LOCK, LOST_LOCK};
 use super::protocol::{
     Answer, Detail, Done, Edited, Entries, Failure, Head, Locked, Lockout, Network, Offered,
-    Recognised, Report, Request, Revocations, Studios, TimeOfDay, TrustedKeys, WORST_LINKS,
+    Recognised, Report, Request, Revocations, RevokedCertificates, Studios, TimeOfDay, TrustedKeys,
+    WORST_LINKS,
 };
 use super::repeaters::Repeaters;
 use super::{EdgeReport, TitleStatus, VERSION};
@@ -369,6 +370,10 @@ impl Server {
                 )
                 .await
             }
+            Request::FollowRevocations {} => tokio::select! {
+                () = self.tell_revocations(send) => {}
+                _ = receive.read_to_end(0) => {}
+            },
             Request::Members {} => reply(send, agreed(fleet.members().boxed()).await).await,
             Request::AddEdge { stamp, edge } => {
                 confirm(send, self.edit(stamp, Edit::AddEdge(edge))).await
@@ -459,6 +464,17 @@ impl Server {
         }
         let waiting_for = status.waiting_for.unwrap_or_else(|| "a leader".into());
         Err(Failure::NotNow(format!("it is waiting for {waiting_for}")))
+    }
+
+    async fn tell_revocations(&self, send: &mut SendStream) {
+        let mut learnt = self.fleet.revocations_learnt();
+        loop {
+            let lists = self.fleet.credentials().revocations();
+            reply(send, Ok(RevokedCertificates { lists })).await;
+            if learnt.changed().await.is_err() {
+                return;
+            }
+        }
     }
 
     async fn lock(&self, send: &mut SendStream, receive: &mut RecvStream) {

@@ -27,6 +27,8 @@ pub(super) fn check_call(studio: &Studio, request: &Request) -> Answer<()> {
         Request::Ready {} | Request::Head {} | Request::TimeOfDay {} | Request::Members {} => {
             Ok(())
         }
+        // Its uploads must end at an edge that is revoked.
+        Request::FollowRevocations {} => Ok(()),
         // Their answers have only the studio's own.
         Request::Titles { .. }
         | Request::Figures {}
