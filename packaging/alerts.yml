@@ -152,7 +152,11 @@ groups:
             Its /health page gives the details. The table of faults in docs/operators/metrics.md says what to do
             for each, and the fault ends by itself when its cause does.
       - alert: TidecastEdgeFull
-        expr: rate(tidecast_joins_refused_total[5m]) > 0 or rate(tidecast_bare_refusals_total[5m]) > 0
+        expr: >-
+          max_over_time(tidecast_queued[5m]) > 0
+          or sum without (reason) (rate(tidecast_refusals_total{reason="Overloaded"}[5m])) > 0
+          or rate(tidecast_joins_refused_total[5m]) > 0
+          or rate(tidecast_bare_refusals_total[5m]) > 0
         for: 10m
         labels: { severity: ticket }
         annotations:

@@ -102,6 +102,8 @@ tests:
       - { series: 'tidecast_delivered_bytes_total{job="tidecast",instance="a"}', values: 0+100x20 }
       - { series: 'tidecast_joins_refused_total{job="tidecast",instance="a"}', values: 0+5x20 }
       - { series: 'tidecast_bare_refusals_total{job="tidecast",instance="b"}', values: 0+5x20 }
+      - { series: 'tidecast_queued{job="tidecast",instance="c"}', values: 9x20 }
+      - { series: 'tidecast_refusals_total{job="tidecast",instance="d",reason="Overloaded"}', values: 0+5x20 }
     promql_expr_test:
       - expr: *firing
         eval_time: 20m
@@ -111,6 +113,8 @@ tests:
           - { labels: '{alertname="TidecastMostlyUnicast",job="tidecast"}', value: 1 }
           - { labels: '{alertname="TidecastEdgeFull",job="tidecast",instance="a"}', value: 1 }
           - { labels: '{alertname="TidecastEdgeFull",job="tidecast",instance="b"}', value: 1 }
+          - { labels: '{alertname="TidecastEdgeFull",job="tidecast",instance="c"}', value: 1 }
+          - { labels: '{alertname="TidecastEdgeFull",job="tidecast",instance="d"}', value: 1 }
 
   - name: the same shares of a few consoles are quiet
     interval: 1m

@@ -181,7 +181,7 @@ impl Period {
         self.is_unsaved |= !titles.is_subset(&self.titles);
         self.titles.extend(titles);
         for link in links {
-            let load_bps = link.multicast_bps.saturating_add(link.unicast_bps);
+            let load_bps = link.load_bps();
             let peak = self.peaks.entry(link.name).or_default();
             self.is_unsaved |= load_bps > peak.most_bps;
             (peak.most_bps, peak.rate_bps) = (peak.most_bps.max(load_bps), link.rate_bps);

@@ -7,7 +7,7 @@ use crate::admin::WORST_LINKS;
 
 type Figure<T> = (&'static str, &'static str, fn(&LinkStatus) -> T);
 
-const GAUGES: [Figure<f64>; 13] = [
+const GAUGES: [Figure<f64>; 14] = [
     ("consoles", "Consoles below the link, on any edge.", |link| link.consoles.into()),
     ("consoles_receiving_multicast", "Those that get most bytes from channels.", |link| {
         link.receiving_multicast.into()
@@ -27,7 +27,12 @@ const GAUGES: [Figure<f64>; 13] = [
     }),
     ("multicast_bps", "The channels with members below it.", |link| link.multicast_bps as f64),
     ("unicast_bps", "Unicast sent down it, by any edge.", |link| link.unicast_bps as f64),
-    ("relay_bps", "What relays and repeaters send down it.", |link| link.relay_bps as f64),
+    ("relay_bps", "What relays and repeaters send to those consoles.", |link| {
+        link.relay_bps as f64
+    }),
+    ("load_bps", "All that crosses it, with their copies from above.", |link| {
+        link.load_bps() as f64
+    }),
     ("own_waiting", "This edge's consoles below it that wait for a release.", |link| {
         link.crowd.waiting as f64
     }),

@@ -98,6 +98,8 @@ stats! {
     Gauge connections,
     /// Connected consoles that wait for a title's release.
     Gauge waiting,
+    /// Consoles that it had no room or CPU for, and that wait for their turns.
+    Gauge queued,
     /// Connected consoles that hold a channel's key.
     Gauge members,
     /// Consoles that it is serving by their key passes, with no connection.

@@ -314,6 +314,19 @@ impl Status {
         ))
     }
 
+    /// A console that finds no room asks every edge in turn, so the sum of their queues may count it twice.
+    fn full_edges(&self) -> Option<String> {
+        let queue = |edge: &EdgeStatus| Some((edge.id, edge.report.as_ref()?.stats.queued));
+        let full = self.edges.iter().filter_map(queue).filter(|(_, queued)| *queued > 0);
+        let full = Vec::from_iter(full.map(|(id, queued)| format!("{queued} at edge {id}")));
+        (!full.is_empty()).then(|| {
+            format!(
+                "consoles are queuing for want of room or CPU: {}. Raise `max_connections`, or add cores or edges",
+                full.join(", ")
+            )
+        })
+    }
+
     fn risks(&self) -> Vec<String> {
         let unlisted = self.voters.iter().filter(|&&id| self.edges.iter().all(|e| e.id != id));
         let unlisted = unlisted.map(|id| format!("edge {id} votes, but this fleet.toml lacks it"));
@@ -357,6 +370,7 @@ impl Status {
             )
         });
         archive
+            .chain(self.full_edges())
             .chain(lists)
             .chain(stranded)
             .chain(self.unfinished_upgrade())

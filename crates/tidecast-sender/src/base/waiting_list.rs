@@ -111,6 +111,12 @@ impl WaitingList {
         turn
     }
 
+    /// How many consoles are waiting.
+    pub fn count(&mut self, now: Time) -> u64 {
+        self.forget_past_turns(now);
+        self.waiting.iter().sum()
+    }
+
     fn forget_past_turns(&mut self, now: Time) {
         let age = now - self.invitations_from;
         if age >= INVITATION {

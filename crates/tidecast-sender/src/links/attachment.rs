@@ -53,6 +53,8 @@ pub(crate) struct Attachment {
     was_deaf: bool,
     is_recovering: bool,
     fair_rate_bps: u64,
+    /// What its tightest link would open to it with the map's rate, if any is tight.
+    open_by_map_bps: Option<f32>,
     /// The turn that it has booked at the edge's port, and in what class.
     booking: (Ticket, Class),
 }
@@ -141,6 +143,7 @@ impl Attachment {
             was_deaf: false,
             is_recovering: false,
             fair_rate_bps: u64::MAX,
+            open_by_map_bps: None,
             booking: (Ticket::default(), Class::Bulk),
         };
         attachment.recount(now, needs);
@@ -197,6 +200,11 @@ impl Attachment {
     /// The rate of the layers that are open to it.
     pub fn open_bps(&self) -> u64 {
         self.title.rate(self.open()) as u64
+    }
+
+    /// About what that would be if its links had their rates in the map.
+    pub fn open_by_map_bps(&self) -> u64 {
+        self.open_bps().max(self.open_by_map_bps.unwrap_or_default() as u64)
     }
 
     /// The layers of the first channel that are open to it.
@@ -332,10 +340,10 @@ impl Attachment {
         let mut opening = [LayerIndex::MAX; MAX_CHANNELS];
         self.was_deaf = needs.is_deaf || self.was_deaf && self.is_jammed;
         (self.has_spare_unicast, self.is_jammed, self.fair_rate_bps) = (true, false, u64::MAX);
-        self.is_recovering = false;
+        (self.is_recovering, self.open_by_map_bps) = (false, None);
         let (mut advice, mut full) = (LinkAdvice::default(), now..now);
         let mut is_of_use = false;
-        let (from_edge, held) = (part.link, part.member.held);
+        let (mut from_edge, held) = (part.link, part.member.held);
         if let Some(relayed) = needs.relayed {
             let (demand_bps, relying) = (self.relayed_demand_bps(), (!relayed.by_choice).into());
             part.link = LinkUsage { fetching: 1, relying, demand_bps, ..from_edge };
@@ -347,8 +355,9 @@ impl Attachment {
         if repeaters_link.is_some() {
             (part.link.fetching, part.title.lines_bps, part.member.held) = (1, 0, LayerSet::NONE);
             (part.link.relying, part.link.demand_bps) = (1, part.link.demand_bps + lines_bps);
-            part.link.relay_bps = lines_bps;
+            (part.link.relay_bps, from_edge.repeated_below_bps) = (lines_bps, lines_bps);
         }
+        part.link.copies_bps = part.link.relay_bps;
         let copied_at = needs.relayed.map(|relayed| relayed.link).or(repeaters_link);
         for (depth, hop) in self.hops.iter_mut().enumerate() {
             if copied_at == Some(hop.link) {
@@ -371,6 +380,9 @@ impl Attachment {
             let open = LayerSet::first(here[0]).without(gaps);
             (advice.gaps, advice.is_short) =
                 (advice.gaps | gaps, advice.is_short || outlook.is_short);
+            let by_map_bps = state.shortfall().map(|times| (times * self.title.rate(open)) as f32);
+            self.open_by_map_bps =
+                self.open_by_map_bps.into_iter().chain(by_map_bps).reduce(f32::min);
             is_of_use |= outlook.can_be_read;
             advice.is_crowded |= outlook.is_crowded;
             advice.lower_effort |= outlook.lower_effort;
@@ -446,6 +458,8 @@ impl Attachment {
                 unicast_bps: 0,
                 deaf: needs.is_deaf.into(),
                 relay_bps: needs.relayed.map_or(0, |relayed| relayed.rate_bps),
+                copies_bps: 0,
+                repeated_below_bps: 0,
                 deaf_branches: 0,
                 witness_branches: 0,
                 repeated: needs.repeater.is_some().into(),

@@ -262,6 +262,13 @@ impl LinkState {
         least_bps + (left * (own + 1.0) / (all + fetching as f64 + 1.0)) as u64
     }
 
+    /// How many times its room its rate in the map is, if it is short of room or that has been cut.
+    pub fn shortfall(&self) -> Option<f64> {
+        let cut =
+            self.room_bps.map(|room_bps| self.supply.rate_bps as f64 / room_bps.max(1) as f64);
+        cut.or(self.outlook.is_short.then_some(1.0))
+    }
+
     /// An even share of its room for each console below it, on any edge.
     pub fn even_share_bps(&self) -> u64 {
         let others: u32 = self.others.values().map(|(_, usage)| usage.consoles).sum();
@@ -363,7 +370,8 @@ impl LinkState {
                 .map(|it| it.held_bps(self.reviewed.0 + IDLE_REVIEW))
                 .sum::<f64>() as u64,
             unicast_bps: total.unicast_bps,
-            relay_bps: total.relay_bps,
+            relay_bps: total.relay_bps.saturating_add(total.repeated_below_bps),
+            copies_bps: total.copies_bps,
             ..idle
         })
     }

@@ -43,6 +43,9 @@ pub struct LinkStatus {
     /// The rate at which relays and the map's repeaters send to the consoles below it.
     #[serde(default)]
     pub relay_bps: u64,
+    /// The part of that which crosses it, from relays and repeaters above it.
+    #[serde(default)]
+    pub copies_bps: u64,
     /// Downloads that finished on this edge.
     pub completed: u64,
     /// Downloads that left this edge unfinished, and have not come to any edge since.
@@ -70,10 +73,14 @@ impl LinkStatus {
         all
     }
 
+    /// The rate of all that crosses it.
+    pub fn load_bps(&self) -> u64 {
+        self.multicast_bps.saturating_add(self.unicast_bps).saturating_add(self.copies_bps)
+    }
+
     /// The share of its room that is in use.
     pub fn fill(&self) -> f64 {
-        (self.multicast_bps as f64 + self.unicast_bps as f64)
-            / self.room_bps.unwrap_or(self.rate_bps).max(1) as f64
+        self.load_bps() as f64 / self.room_bps.unwrap_or(self.rate_bps).max(1) as f64
     }
 
     /// The consoles that miss multicast, or those that have just ceased to hear it, if they are more.
@@ -96,6 +103,7 @@ impl LinkStatus {
             multicast_bps: 0,
             unicast_bps: 0,
             relay_bps: 0,
+            copies_bps: 0,
             completed,
             failed,
             crowd: Crowd::default(),

@@ -36,7 +36,7 @@ pub struct LinkUsage {
     /// How many acknowledge little of what they are sent, or have just tripped their circuit breakers.
     #[n(8)]
     pub deaf: u32,
-    /// The rate at which relays and the map's repeaters have been sending to them.
+    /// The rate at which relays, and the map's repeaters above the link, have been sending to them.
     #[cbor(n(9), default)]
     pub relay_bps: u64,
     /// A bit for each home or link directly below that has deaf consoles, picked by a hash of its name.
@@ -52,6 +52,12 @@ pub struct LinkUsage {
     /// A bit for each of its witnesses.
     #[cbor(n(15), default, skip_if = "is_default")]
     pub witness_branches: u64,
+    /// The part of `relay_bps` that crosses the link, as it comes from above it.
+    #[cbor(n(16), default, skip_if = "is_default")]
+    pub copies_bps: u64,
+    /// The rate at which the map's repeaters below the link have been sending to them.
+    #[cbor(n(17), default, skip_if = "is_default")]
+    pub repeated_below_bps: u64,
 }
 
 /// One edge's consoles of one title below one link.
@@ -106,6 +112,8 @@ impl LinkUsage {
             demand_bps: rates(self.demand_bps, other.demand_bps),
             unicast_bps: rates(self.unicast_bps, other.unicast_bps),
             relay_bps: rates(self.relay_bps, other.relay_bps),
+            copies_bps: rates(self.copies_bps, other.copies_bps),
+            repeated_below_bps: rates(self.repeated_below_bps, other.repeated_below_bps),
             deaf_branches: self.deaf_branches | other.deaf_branches,
             repeated: counts(self.repeated, other.repeated),
             witness_branches: self.witness_branches | other.witness_branches,

@@ -18,6 +18,15 @@ use crate::links::{Claim, LinkTable, Reception};
 const MEMORY: Duration = Duration::from_secs(30);
 /// A move can cost half a second, so a download with less than this to go stays where it is.
 const WORTH_MOVING: Duration = Duration::from_secs(60);
+
+/// The rate of the layers that are open to a console.
+#[derive(Clone, Copy, Default)]
+pub(super) struct OpenRates {
+    pub now_bps: u64,
+    /// What it would be if no link had less room than the map says. A console is slowed by such a link too.
+    pub by_map_bps: u64,
+}
+
 pub(super) struct Progress {
     /// The latest report, and when it came or the console did.
     latest: Option<Measurements>,
@@ -57,14 +66,13 @@ impl Progress {
         (now - self.at).saturating_sub(Duration::from_millis(between))
     }
 
-    /// Takes in a report of a console that has had layers of `open_bps` open to it. Returns the bytes that it has
-    /// not reported to any edge before.
+    /// Takes in a report. Returns the bytes that it has not reported to any edge before.
     pub fn report(
         &mut self,
         now: Time,
         new: Measurements,
         layout: &Layout,
-        open_bps: u64,
+        open: OpenRates,
     ) -> Bytes {
         self.has_ever_found_line |= new.path.has_found_line;
         let elapsed = now - std::mem::replace(&mut self.at, now);
@@ -90,9 +98,9 @@ impl Progress {
         // A console that takes only its first or last few blocks by unicast has no fault.
         let few_bytes = (SMALL_FETCH_BLOCKS * layout.block_size()) as f64;
         self.reception = match by_channels {
-            _ if *unicast > channels.max(few_bytes) && open_bps > 0 => Reception::Unreached,
+            _ if *unicast > channels.max(few_bytes) && open.now_bps > 0 => Reception::Unreached,
             0 => Reception::Unknown,
-            _ if new.channel_bps < new.line_bps.min(open_bps) / 2 => Reception::Slowed,
+            _ if new.channel_bps < new.line_bps.min(open.by_map_bps) / 2 => Reception::Slowed,
             _ => Reception::Channels,
         };
         (by_channels, by_unicast)
@@ -189,7 +197,12 @@ mod tests {
         for elapsed_ms in [2000, 2500, 3000, 3750] {
             let unicast_bytes = 1000 * elapsed_ms;
             let report = Measurements { elapsed_ms, unicast_bytes, ..Measurements::default() };
-            progress.report(Time(Duration::from_millis(elapsed_ms)), report, &layout, 0);
+            progress.report(
+                Time(Duration::from_millis(elapsed_ms)),
+                report,
+                &layout,
+                OpenRates::default(),
+            );
             assert_eq!(progress.unicast_bps, 8_000_000);
         }
     }

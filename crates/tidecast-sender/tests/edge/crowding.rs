@@ -114,6 +114,35 @@ fn cut() -> Fleet {
 }
 
 #[test]
+fn homes_that_take_all_that_a_congested_link_leaves_open_are_slowed() {
+    let mut fleet = fleet();
+    let trouble = Trouble { lost: 0.8, ..HALF };
+    play(&mut fleet, 5, |console| (console < HOMES).then_some(trouble));
+    let all_bps = LINE_BPS / 2;
+    for second in 1..=2 {
+        for console in ALL {
+            let held = open(&fleet, console);
+            let packets: u32 = held.iter().map(|layer| LAYERS[usize::from(layer)]).sum();
+            let report = Measurements {
+                missing_blocks: 1,
+                layers: 3,
+                channel_packets: 100 * second,
+                line_bps: all_bps,
+                channel_bps: all_bps * u64::from(packets) / u64::from(LAYERS.iter().sum::<u32>()),
+                path: PathReport { held, ..Default::default() },
+                ..Default::default()
+            };
+            fleet.shards[console % 3].say(console, Request::Report(report));
+        }
+        fleet.run(1000);
+    }
+    let stats = fleet.shards.iter().map(|shard| &shard.edge.stats);
+    let links = LinkStatus::merge(stats.map(|stats| stats.link_statuses(&stats.outcomes())));
+    let slowed = links.iter().filter(|it| it.slowed > 0).map(|it| (it.name.as_str(), it.slowed));
+    assert_eq!(Vec::from_iter(slowed), [("node-0", 8), ("backbone", 8)]);
+}
+
+#[test]
 fn a_full_link_closes_layers_and_says_so_only_to_its_own_consoles() {
     let fleet = cut();
     assert_eq!(cut_links(&fleet), ["node-0"]);

@@ -58,9 +58,8 @@ fn a_console_gets_the_old_build_if_the_read_shows_that_the_move_was_called_off()
     shard.set_live(title_name(1).as_str());
     shard.transcript.last_read = Some(DUE);
     assert_eq!(shard.run_until(600), [(0, Told::Offer)]);
-    let downloads = |title| {
-        shard.edge.stats.downloads(shard.edge.catalogue.titles[&title_name(title)].id())
-    };
+    let downloads =
+        |title| shard.edge.stats.downloads(shard.edge.catalogue.titles[&title_name(title)].id());
     assert_eq!([0, 1].map(downloads), [0, 1]);
 }
 

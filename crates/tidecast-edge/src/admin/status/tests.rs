@@ -72,3 +72,12 @@ fn an_edge_with_a_longer_log_that_no_majority_confirms_does_not_speak_for_the_fl
     });
     assert_eq!((status.can_serve, status.voters.len()), (true, 3));
 }
+
+#[test]
+fn the_operator_is_warned_of_the_edges_at_which_consoles_queue() {
+    assert_eq!(serving(3, |_, _| {}).warnings, [""; 0]);
+    let [warning] = &serving(3, |id, it| it.stats.queued = 7 * u64::from(id)).warnings[..] else {
+        panic!("it has no warning, or several");
+    };
+    assert!(warning.contains(": 7 at edge 1, 14 at edge 2."), "{warning}");
+}

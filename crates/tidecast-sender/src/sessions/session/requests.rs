@@ -18,6 +18,7 @@ use crate::base::tuning::{BURST, JOIN_COST};
 use crate::census::Routes;
 use crate::links::Asking;
 use crate::sessions::connections::Tell;
+use crate::sessions::progress::OpenRates;
 use crate::sessions::silence::hold_off;
 use crate::sessions::strain::Strain;
 
@@ -152,12 +153,13 @@ impl Session {
     fn report(&mut self, measured: Measurements, context: Context<'_>, tell: Tell<'_>) {
         let Context { moment, shared, fleet_view, .. } = context;
         let (layout, open_bps) = (self.grants.title().layout, self.attachment.open_bps());
+        let open = OpenRates { now_bps: open_bps, by_map_bps: self.attachment.open_by_map_bps() };
         shared.stats.reports.add(1);
         if measured.jammed {
             self.answer_jam(measured.elapsed_ms, moment, tell);
         }
         let before_move = self.progress.before_move();
-        let bytes = self.progress.report(moment.now, measured, &layout, open_bps);
+        let bytes = self.progress.report(moment.now, measured, &layout, open);
         // A holder may have reported elsewhere since its last request here, and says how much.
         let bytes = if self.is_visit() { self.progress.since_earlier(&layout) } else { bytes };
         self.follow_report(measured.path);

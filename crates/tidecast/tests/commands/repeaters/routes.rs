@@ -96,7 +96,8 @@ fn a_console_below_a_link_with_no_multicast_outlives_the_repeaters_that_the_map_
             let status: serde_json::Value = serde_json::from_str(&status).unwrap();
             let links = status["links"].as_array().unwrap();
             let is_right = |it: &serde_json::Value| {
-                it["repeated"] == 1 && (it["relay_bps"] != 0) == (it["name"] == "town")
+                let crosses = it["copies_bps"] != 0;
+                it["repeated"] == 1 && it["relay_bps"] != 0 && crosses == (it["name"] == "town")
             };
             links.len() == 2 && links.iter().all(is_right)
         });
