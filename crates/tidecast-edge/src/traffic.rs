@@ -72,10 +72,13 @@ pub(crate) async fn save_if_changed(path: &Path, text: String, saved: &mut Strin
     }
 }
 
-/// They are only for show, so nothing is synced, and a disk that fails or hangs is left to other checks.
+/// A disk that fails or hangs is left to other checks.
 async fn replace(path: &Path, text: &str) -> io::Result<()> {
-    tokio::fs::write(path.with_extension("new"), text).await?;
-    tokio::fs::rename(path.with_extension("new"), path).await
+    let new = path.with_extension("new");
+    tokio::fs::write(&new, text).await?;
+    // Else a power cut could leave the name with no bytes, at every edge at once.
+    tokio::fs::File::open(&new).await?.sync_data().await?;
+    tokio::fs::rename(new, path).await
 }
 
 fn texts(stats: &Stats) -> [String; 3] {

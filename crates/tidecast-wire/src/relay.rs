@@ -261,7 +261,7 @@ pub struct ListedTitle {
     /// Its object.
     #[n(2)]
     pub layout: Layout,
-    /// Whether its release is still to come.
+    /// Whether its release, or a branch's move to its build, is still to come.
     #[cbor(n(3), default)]
     pub is_unreleased: bool,
     /// The studio whose copy it is served from.

@@ -6,6 +6,7 @@ use futures_util::future::join_all;
 use tidecast_trust::FleetDir;
 use tidecast_wire::ids::EdgeId;
 
+use super::LinkStatus;
 use super::link::ask_edge;
 use super::protocol::{Copies, Request};
 use super::report::TitleStatus;
@@ -38,12 +39,26 @@ impl Copies {
         };
         let totals =
             Totals { titles: titles.into_iter().map(totals).collect(), ..Totals::default() };
-        Self { edges: [(edge, totals)].into() }
+        Self { edges: [(edge, totals)].into(), ..Self::default() }
     }
 
     pub(super) fn keep_later(&mut self, other: Self) {
+        self.link_rates.extend(other.link_rates);
         for (edge, totals) in other.edges {
             self.edges.entry(edge).or_default().keep_later(totals);
+        }
+    }
+
+    /// Adds their downloads to the links, and lists last any link that only they know of.
+    pub(super) fn add_to_links(&self, links: &mut Vec<LinkStatus>) {
+        let mut unlisted = self.link_rates.clone();
+        links.iter().for_each(|link| _ = unlisted.remove(&link.name));
+        links.extend(unlisted.into_iter().map(|(name, rate)| LinkStatus::idle(name, rate, 0, 0)));
+        for link in links {
+            for (completed, failed) in self.edges.values().filter_map(|it| it.links.get(&link.name))
+            {
+                (link.completed, link.failed) = (link.completed + completed, link.failed + failed);
+            }
         }
     }
 

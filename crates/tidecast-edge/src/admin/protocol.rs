@@ -384,6 +384,9 @@ pub(super) struct Titles {
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(super) struct Copies {
     pub edges: BTreeMap<EdgeId, Totals>,
+    /// The rates of the links that those name, and that the map still has.
+    #[serde(default)]
+    pub link_rates: BTreeMap<Name, u64>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

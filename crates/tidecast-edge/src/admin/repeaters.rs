@@ -33,10 +33,10 @@ impl Repeaters {
         let having = |state| states.iter().filter(move |it| it.1 == state).map(|it| it.0.clone());
         let now = fleet.wall_clock().start().duration_since(UNIX_EPOCH).unwrap_or_default();
         let catalogue = fleet.catalogue().borrow().clone();
-        let coming = catalogue.titles.iter().filter(|(name, title)| {
-            !title.withdrawn && !name.is_part() && title.release_at > Some(now.as_secs())
-        });
-        let first = coming.min_by_key(|(_, title)| title.release_at).map(|(name, _)| name.clone());
+        let release_of = catalogue.coming_releases(now.as_secs());
+        let listed = catalogue.titles.iter().filter(|(name, it)| !it.withdrawn && !name.is_part());
+        let coming = listed.filter_map(|(name, title)| Some((release_of(name, title)?, name)));
+        let first = coming.min().map(|(_, name)| name.clone());
         Some(Self {
             listed: states.len(),
             down: having(Some(false)).collect(),

@@ -177,14 +177,13 @@ impl Status {
         let missed_bytes = self.finished.add_to_titles(&mut self.titles);
         self.delivered_bytes = self.delivered_bytes.saturating_add(missed_bytes);
         self.titles.iter_mut().for_each(TitleStatus::forecast);
-        self.links.iter_mut().for_each(|links| self.finished.add_to_links(links));
+        if let Some(links) = &mut self.links {
+            self.finished.add_to_links(links);
+            absent.add_to_links(links);
+        }
         for totals in absent.edges.values() {
             self.sent_bytes = self.sent_bytes.saturating_add(totals.sent_bytes);
             self.delivered_bytes = self.delivered_bytes.saturating_add(totals.delivered_bytes);
-            for link in self.links.iter_mut().flatten() {
-                let (completed, failed) = totals.links.get(&link.name).copied().unwrap_or_default();
-                (link.completed, link.failed) = (link.completed + completed, link.failed + failed);
-            }
         }
         self.backbone_saved_bytes = self.delivered_bytes.saturating_sub(self.sent_bytes);
     }

@@ -5,7 +5,7 @@
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use tidecast_sender::finished::Update;
 use tidecast_sender::stats::Stats;
@@ -16,6 +16,8 @@ use twox_hash::XxHash3_64;
 const FILE_NAME: &str = "finished";
 /// The most that a crash loses, if no other edge has it.
 const SAVE_EVERY: Duration = Duration::from_millis(100);
+/// The most that a power cut of the whole fleet loses.
+const SYNC_EVERY: Duration = Duration::from_secs(1);
 /// A disk that is full is not given the whole set ten times a second.
 const RETRY_AFTER: Duration = Duration::from_secs(2);
 
@@ -30,18 +32,35 @@ pub(crate) async fn load(data_dir: &Path, stats: &Stats) {
 }
 
 pub(crate) async fn keep_saved(data_dir: PathBuf, stats: Arc<Stats>) {
+    let mut unsynced_since = None;
     loop {
         tokio::time::sleep(SAVE_EVERY).await;
-        if save(&data_dir, &stats).await.is_err() {
+        let saved = async {
+            if save(&data_dir, &stats).await? {
+                unsynced_since.get_or_insert_with(Instant::now);
+            }
+            match unsynced_since.take_if(|since| since.elapsed() >= SYNC_EVERY) {
+                Some(_) => sync(&data_dir).await.inspect_err(|_| stats.finished().forget_saved()),
+                None => Ok(()),
+            }
+        };
+        if saved.await.is_err() {
             tokio::time::sleep(RETRY_AFTER).await;
         }
     }
 }
 
-async fn save(data_dir: &Path, stats: &Stats) -> io::Result<()> {
-    let Some(update) = stats.finished().take_unsaved() else { return Ok(()) };
+/// Returns whether there was anything to write.
+async fn save(data_dir: &Path, stats: &Stats) -> io::Result<bool> {
+    let Some(update) = stats.finished().take_unsaved() else { return Ok(false) };
     let written = write_part(&data_dir.join(FILE_NAME), update).await;
-    written.inspect_err(|_| stats.finished().forget_saved())
+    written.map(|()| true).inspect_err(|_| stats.finished().forget_saved())
+}
+
+/// Syncs what was appended to the file, and its last renaming.
+async fn sync(data_dir: &Path) -> io::Result<()> {
+    fs::File::open(data_dir.join(FILE_NAME)).await?.sync_data().await?;
+    fs::File::open(data_dir).await?.sync_all().await
 }
 
 async fn write_part(path: &Path, update: Update) -> io::Result<()> {

@@ -14,6 +14,9 @@ use crate::census::ByRoute;
 pub struct Ended {
     /// The same at every edge that the console told.
     pub id: u64,
+    /// Whether the console had not sent this report before. Two quick downloads can have the same, and so one `id`.
+    #[serde(default)]
+    pub is_first_try: bool,
     /// The title, or the part of a build.
     pub title: Name,
     /// The console's own link, and each above it.
@@ -40,6 +43,7 @@ impl Ended {
         let load_bps = bits.saturating_mul(1000) / report.elapsed_ms.max(1000);
         Self {
             id: record.id.0,
+            is_first_try: record.repeats == 0,
             title: record.place.title.clone(),
             links: record.place.links.clone(),
             took_ms: report.elapsed_ms,

@@ -137,6 +137,7 @@ impl Relays {
             .iter()
             .map(|(name, title)| (title.number.on_the_wire(), (name, title)))
             .collect();
+        let release_of = catalogue.coming_releases(now);
         let state_of = |key| lock(&self.table).up.get(&key).map(|known| known.state.clone());
         let status = |relay: &Relay| {
             let (state, origin) =
@@ -155,7 +156,7 @@ impl Relays {
             // A cache serves from its origin's disk. A disk that is full keeps the newest titles.
             let disk = state.as_ref().and_then(|_| state_of(origin.unwrap_or(relay).key));
             let is_filling = disk.is_some_and(|it| missing.len() > it.titles_left_out as usize);
-            let awaited = missing.iter().find(|it| is_filling || it.1.release_at > Some(now));
+            let awaited = missing.iter().find(|it| is_filling || release_of(it.0, it.1).is_some());
             RelayStatus {
                 name: relay.name.clone(),
                 link: map.link(relay.link).name.clone(),

@@ -251,11 +251,12 @@ fn titles_for(relay: &Relay, catalogue: &Catalogue, wall_clock: u64) -> Vec<List
         |(name, title): &(&Name, &Arc<Title>)| !title.withdrawn && catalogue.may_relay(relay, name);
     let mut titles: Vec<_> = catalogue.titles.iter().filter(allowed).collect();
     titles.sort_by_cached_key(|(_, title)| std::cmp::Reverse(title.id()));
+    let release_of = catalogue.coming_releases(wall_clock);
     let titles = titles.into_iter().take(MAX_RELAY_TITLES).map(|(name, title)| ListedTitle {
         number: title.number,
         name: name.clone(),
         layout: title.layout.stored(),
-        is_unreleased: title.release_at > Some(wall_clock),
+        is_unreleased: release_of(name, title).is_some(),
         studio: title.copy().studio,
     });
     titles.collect()

@@ -1,8 +1,10 @@
 //! Branches: names that move from one build to another.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 
-use super::Catalogue;
+use super::{Catalogue, Title};
 use crate::ids::Name;
 use crate::refusal::Refusal;
 use crate::token::Claims;
@@ -114,6 +116,18 @@ impl Catalogue {
         }
         let branch = asked.is_preview().then(|| asked.whole().parse().ok())??;
         self.branches.get::<Name>(&branch)?.next.as_ref()?.build.preview()
+    }
+
+    /// Tells when a title next gets new players: at its release, or when a branch moves to its build.
+    pub fn coming_releases(&self, now: u64) -> impl Fn(&Name, &Title) -> Option<u64> {
+        let mut moves = BTreeMap::new();
+        for next in self.branches.values().filter_map(|branch| branch.coming(now)) {
+            let first = moves.entry(next.build.as_str()).or_insert(next.at);
+            *first = next.at.min(*first);
+        }
+        move |name, title| {
+            title.release_at.filter(|at| now < *at).or_else(|| moves.get(name.whole()).copied())
+        }
     }
 
     /// Whether a token allows a name, by itself or through a branch that it lists.

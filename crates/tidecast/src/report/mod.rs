@@ -62,17 +62,30 @@ impl Report {
         let status = client.status();
         ensure!(status.edges.iter().any(|edge| edge.report.is_some()), "no edge answers");
         client.follow(&status);
+        if let Some(build) = title.owner() {
+            bail!("that is a part of a build. Name the build, {:?}", build.as_str());
+        }
         let is_own = |name: &Name| name == title || name.owner().as_ref() == Some(title);
         let own = Vec::from_iter(status.titles.iter().filter(|it| is_own(&it.name)));
         if own.is_empty() {
+            ensure!(
+                status.has_majority(),
+                "no edge is in touch with a majority, so none can say which titles there are"
+            );
             bail!("the fleet has no title {:?}. For a branch, name its build", title.as_str());
         }
         let is_build = own.iter().any(|it| it.name.is_part());
         let contents = own.iter().filter(|it| !it.name.is_listing(|it| is_build && it == title));
         let (counted, mut tally) = (contents.map(|it| it.completed).sum(), Tally::default());
-        let failures = client.read_logs(title, |entry| tally.add(entry)).into_iter();
+        let failures = client.read_logs(title, |entry| tally.add(entry));
+        let has_any_log = status.edges.iter().any(|edge| {
+            let keeps_log = edge.report.as_ref().is_some_and(|it| !it.fleet.only_votes);
+            keeps_log && !failures.contains_key(&edge.id)
+        });
         let warning = |(edge, cause)| format!("edge {edge} did not give its log: {cause}");
-        let (mut warnings, figures) = (Vec::from_iter(failures.map(warning)), tally.figures());
+        let mut warnings = Vec::from_iter(failures.into_iter().map(warning));
+        ensure!(has_any_log, "no edge that serves gave its log. {}", warnings.join("; "));
+        let figures = tally.figures();
         if figures.all.downloads < counted {
             let logged = figures.all.downloads;
             warnings.push(format!("the logs have only {logged} of its {counted} downloads"));

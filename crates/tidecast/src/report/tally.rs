@@ -1,6 +1,6 @@
 //! Adds the edges' entries up to the figures of a report.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap};
 
 use serde::Serialize;
 use tidecast_edge::admin::LogEntry;
@@ -17,7 +17,8 @@ const NO_CAUSE: &str = "the console named no cause";
 
 #[derive(Default)]
 pub struct Tally {
-    seen: HashSet<u64>,
+    /// Each report that has been counted, and whether its first try was among the entries.
+    seen: HashMap<u64, bool>,
     all: Downloads,
     routes: BTreeMap<&'static str, Downloads>,
     links: HashMap<Name, Link>,
@@ -84,7 +85,7 @@ pub struct Figures {
 impl Tally {
     pub fn add(&mut self, entry: LogEntry) {
         match entry {
-            LogEntry::Download { at, download } if self.seen.insert(download.id) => {
+            LogEntry::Download { at, download } if self.is_new(&download) => {
                 self.add_download(at, &download)
             }
             LogEntry::Download { .. } => {}
@@ -95,6 +96,13 @@ impl Tally {
                 }
             }
         }
+    }
+
+    /// Each download has one first try, as in the edges' own count, and its repeats may have reached other edges.
+    fn is_new(&mut self, download: &Ended) -> bool {
+        let before = self.seen.get(&download.id).copied();
+        self.seen.insert(download.id, download.is_first_try || before == Some(true));
+        before.is_none_or(|had_first_try| had_first_try && download.is_first_try)
     }
 
     fn add_download(&mut self, at: u64, download: &Ended) {
@@ -182,6 +190,7 @@ mod tests {
     fn download(id: u64, link: &str, at: u64, seconds: u64, bytes: ByRoute) -> LogEntry {
         let download = Ended {
             id,
+            is_first_try: false,
             title: "game".parse().unwrap(),
             links: [link, "root"].map(|it| it.parse().unwrap()).into(),
             took_ms: seconds * 1000,
@@ -192,6 +201,24 @@ mod tests {
             cause: (bytes.relay > 0).then_some(Slowness::Unicast),
         };
         LogEntry::Download { at, download }
+    }
+
+    #[test]
+    fn equal_reports_are_as_many_downloads_as_they_have_first_tries() {
+        let count = |tries: &[bool]| {
+            let mut tally = Tally::default();
+            for &is_first_try in tries {
+                let mut entry = download(1, "east", 9, 2, ByRoute::default());
+                let LogEntry::Download { download, .. } = &mut entry else { unreachable!() };
+                download.is_first_try = is_first_try;
+                tally.add(entry);
+            }
+            tally.figures().all.downloads
+        };
+        assert_eq!(
+            [&[true, false][..], &[false, true], &[true, false, true]].map(count),
+            [1, 1, 2]
+        );
     }
 
     #[test]

@@ -12,6 +12,7 @@ use tidecast_wire::ids::EdgeId;
 use tokio::sync::Mutex;
 
 use super::Server;
+use crate::Stats;
 use crate::admin::protocol::Copies;
 use crate::totals::{SetUpdate, Totals, recall_absent};
 use crate::traffic::{SAVE_EVERY, save_if_changed};
@@ -93,7 +94,7 @@ impl Kept {
     }
 
     /// As much of those of `edges` as the caller may see.
-    pub async fn of(&self, edges: &[EdgeId], caller: &Certificate) -> Copies {
+    pub async fn of(&self, edges: &[EdgeId], caller: &Certificate, stats: &Stats) -> Copies {
         let (kept, prefix) = (self.0.lock().await, caller.prefix());
         let visible = |(edge, totals): (&EdgeId, &Totals)| {
             let mut totals = totals.clone();
@@ -103,8 +104,12 @@ impl Kept {
             }
             (*edge, totals)
         };
-        Copies {
-            edges: kept.iter().filter(|(edge, _)| edges.contains(edge)).map(visible).collect(),
-        }
+        let edges =
+            BTreeMap::from_iter(kept.iter().filter(|(edge, _)| edges.contains(edge)).map(visible));
+        drop(kept);
+        let named = BTreeSet::from_iter(edges.values().flat_map(|totals| totals.links.keys()));
+        let rates = if named.is_empty() { Vec::new() } else { stats.link_rates() };
+        let link_rates = rates.into_iter().filter(|(link, _)| named.contains(link)).collect();
+        Copies { edges, link_rates }
     }
 }

@@ -260,7 +260,7 @@ impl Server {
             }
             Request::Figures {} => reply(send, self.figures(caller)).await,
             Request::Copies { edges } => {
-                reply(send, Ok(self.copies.of(&edges, caller).await)).await
+                reply(send, Ok(self.copies.of(&edges, caller, &self.stats).await)).await
             }
             Request::Branches { committed } => {
                 reply(send, Ok(self.branches(committed, &caller.prefix()).await)).await

@@ -1,5 +1,6 @@
 //! What an edge says of its relays.
 
+use tidecast_wire::catalogue::{Branch, Move};
 use tidecast_wire::ids::ObjectId;
 use tidecast_wire::layout::Layout;
 use tidecast_wire::relay::holding;
@@ -31,6 +32,20 @@ fn a_relay_is_awaited_while_it_fetches_a_title_or_lacks_one_that_is_yet_to_be_re
         };
         assert_eq!([None, Some(60)].map(is_awaited), awaited, "{state:?}");
     }
+}
+
+#[test]
+fn a_relay_that_is_down_is_awaited_for_a_branchs_move_to_a_build_that_is_out_already() {
+    let mut shard = edge_with(vec![relay(0, 1, 1)]);
+    shard.run_until(6200);
+    let Edge { stats, catalogue, .. } = &mut shard.edge;
+    let next = Move { build: crate::title_name(0), at: 60 };
+    catalogue.branches.insert("live".parse().unwrap(), Branch::new(Vec::new(), Some(next)));
+    let is_awaited = |second| {
+        let now = UNIX_EPOCH + Duration::from_secs(second);
+        stats.relays.statuses(catalogue, now)[0].awaited_title.is_some()
+    };
+    assert_eq!([59, 60].map(is_awaited), [true, false]);
 }
 
 #[test]
