@@ -167,7 +167,7 @@ impl OneBranch {
         let name = &self.name;
         let changed = match self.to.open()? {
             Destination::Export(export) => export.change_branch(name, |it| in_export(it, name)),
-            Destination::Fleet(fleet) => fleet.change(|client| {
+            Destination::Fleet(fleet) => fleet.change_release(name, |client| {
                 let branch =
                     on_fleet(client, name).and_then(|()| Ok(client.branches()?.remove(name)));
                 branch.with_context(|| format!("can't change the branch {name}"))

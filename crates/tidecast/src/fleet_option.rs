@@ -5,11 +5,14 @@
 
 use std::fs::File;
 use std::path::PathBuf;
+use std::time::Instant;
 
 use anyhow::{Context, Result, bail};
 use clap::Args;
-use tidecast_edge::admin::{self, Client};
+use jiff::Timestamp;
+use tidecast_edge::admin::{self, Client, TimedRelease};
 use tidecast_trust::FleetDir;
+use tidecast_wire::ids::Name;
 
 use crate::output::note;
 
@@ -51,6 +54,30 @@ impl FleetOption {
         client.begin().context("Nothing was changed")?;
         let outcome = command(&client);
         if is_made(&outcome) { self.witness(&client, outcome) } else { outcome }
+    }
+
+    /// The same for a command that can call off the release of a title, or the move of a branch. It fails if that was
+    /// still to come when the command began, and came before the change was made.
+    pub fn change_release<T>(
+        &self,
+        name: &Name,
+        command: impl FnOnce(&Client) -> Result<T>,
+    ) -> Result<T> {
+        let (began, mut late) = (Instant::now(), None);
+        let outcome = self.change(|client| {
+            let outcome = command(client);
+            if is_made(&outcome) {
+                late = client.late_call_offs(name, began).and_then(|mut all| all.pop());
+            }
+            outcome
+        });
+        let Some(TimedRelease { title, at, .. }) = late else { return outcome };
+        let time = Timestamp::from_second(at as i64).unwrap_or(Timestamp::MAX);
+        let rest = outcome.err().map(|error| format!(". Besides, {error:#}")).unwrap_or_default();
+        bail!(
+            "this change was made, but too late: {title} came out at {time}, so players may have it, and any \
+             preload's key. `tidecast list` shows whether they still get it, and `reschedule` or `withdraw` stops that{rest}"
+        )
     }
 
     /// Runs a command that changes the folder as well as the fleet, and may need no majority.

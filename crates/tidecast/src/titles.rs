@@ -96,13 +96,13 @@ impl Publish {
         }
         let fleet = &self.to.fleet();
         if self.folder.applies_to(source)? {
-            return fleet.change(|client| {
+            return fleet.change_release(name, |client| {
                 let options = self.options(client)?;
                 builds::Publisher { fleet, source, name, options, client }
                     .run(&self.folder, self.json)
             });
         }
-        let published = fleet.change(|client| {
+        let published = fleet.change_release(name, |client| {
             let published = self.publish(fleet, client, self.options(client)?);
             published.with_context(|| format!("can't publish {}", self.source))
         })?;
@@ -196,7 +196,7 @@ impl Reschedule {
                 return export.reschedule(name, time.expect("one of the two is required"));
             }
         };
-        let title = fleet.change(|client| {
+        let title = fleet.change_release(name, |client| {
             let time = self.release.time(client, name)?.expect("one of the two is required");
             let outcome = client.reschedule(name.clone(), time);
             if is_taken(&outcome) {
@@ -275,7 +275,7 @@ impl Withdraw {
         let name = &self.name;
         match self.to.open()? {
             Destination::Export(export) => export.withdraw(name)?,
-            Destination::Fleet(fleet) => fleet.change(|client| {
+            Destination::Fleet(fleet) => fleet.change_release(name, |client| {
                 let (before, _) = client.committed_branches()?;
                 let outcome = client.withdraw(name.clone());
                 if is_taken(&outcome) {

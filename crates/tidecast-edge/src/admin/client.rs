@@ -1,5 +1,6 @@
 //! The operator's side.
 
+mod call_offs;
 mod consoles;
 mod downloads;
 mod feed;

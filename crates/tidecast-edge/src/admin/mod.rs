@@ -32,7 +32,7 @@ pub use history::{
 };
 pub use maintenance::Step;
 pub(crate) use protocol::WORST_LINKS;
-pub use protocol::{Basis, BuildIndex, Fed, PublishOptions, TimeOfDay};
+pub use protocol::{Basis, BuildIndex, Fed, PublishOptions, TimeOfDay, TimedRelease};
 pub use publish::{Progress, Published, Stage, Upload};
 pub use report::{EdgeReport, Health, TitleStatus};
 pub use seeding::{Seed, Seeded};

@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -101,6 +101,8 @@ pub(super) enum Request {
     },
     /// [`Done`]. With no move, the branch is removed.
     SetBranch { stamp: Stamp, name: Name, to: Option<Move> },
+    /// [`LateCallOffs`], of the releases that came due in the last `age`, for a title or a branch.
+    LateCallOffs { name: Name, age: Duration },
     /// [`Given`]. A branch stands for its builds.
     GiveProduct { stamp: Stamp, names: Vec<Name>, product: Product },
     /// [`Passed`]. Passes with the same `serial` have the same identity.
@@ -238,6 +240,7 @@ impl Request {
                 | Self::Offer { .. }
                 | Self::NoteLoss { .. }
                 | Self::FollowRevocations {}
+                | Self::LateCallOffs { .. }
                 | Self::TimeOfDay {}
         )
     }
@@ -483,6 +486,22 @@ impl Head {
     pub fn stamp(&self) -> Stamp {
         Stamp { began: self.time, ..Stamp::new(self.place) }
     }
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) struct LateCallOffs {
+    pub releases: Vec<TimedRelease>,
+}
+
+/// A title's release, or a branch's move, that was set for a time.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TimedRelease {
+    /// The branch, if it is a move.
+    pub branch: Option<Name>,
+    /// What players get by it.
+    pub title: Name,
+    /// When, in seconds since 1970.
+    pub at: u64,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

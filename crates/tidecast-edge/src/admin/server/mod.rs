@@ -37,6 +37,7 @@ use crate::totals::{self, finished, finished_file};
 
 mod archive;
 mod branches;
+mod call_offs;
 mod copies;
 mod downloads;
 mod feed;
@@ -88,6 +89,7 @@ pub async fn serve(
         maintenance,
         copies: Default::default(),
         loss: Default::default(),
+        call_offs: Default::default(),
     });
     let mut tasks = JoinSet::new();
     tasks.spawn(server.clone().seed_log());
@@ -95,6 +97,7 @@ pub async fn serve(
     tasks.spawn(server.download_log.clone().keep());
     tasks.spawn(server.clone().keep_indexes());
     tasks.spawn(server.clone().show_loss());
+    tasks.spawn(server.clone().follow_call_offs());
     let saved = server.copies.load(&config.data_dir).await;
     tasks.spawn(server.clone().keep_copies_of_absent(config.data_dir.clone(), saved));
     let Server { fleet, stats, .. } = &*server;
@@ -127,6 +130,7 @@ struct Server {
     maintenance: Mutex<()>,
     copies: copies::Kept,
     loss: losses::Finding,
+    call_offs: Mutex<call_offs::CallOffs>,
 }
 
 impl Server {
@@ -267,6 +271,9 @@ impl Server {
             }
             Request::SetBranch { stamp, name, to } => {
                 reply(send, self.set_branch(stamp, name, to).await).await
+            }
+            Request::LateCallOffs { name, age } => {
+                reply(send, self.late_call_offs(&name, age).await).await
             }
             Request::GiveProduct { stamp, names, product } => {
                 reply(send, self.give_product(stamp, (names, caller), product).await).await

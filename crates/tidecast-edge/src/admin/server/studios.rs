@@ -39,6 +39,7 @@ pub(super) fn check_call(studio: &Studio, request: &Request) -> Answer<()> {
         | Request::Hold { name, .. }
         | Request::Publish { name, .. }
         | Request::Reschedule { name, .. }
+        | Request::LateCallOffs { name, .. }
         | Request::Withdraw { name, .. } => own(name),
         Request::GiveProduct { names, .. } => names.iter().try_for_each(own),
         Request::SetBranch { name, to, .. } => {
