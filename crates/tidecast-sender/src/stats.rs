@@ -19,7 +19,8 @@ use crate::base::lock::lock;
 use crate::census::Census;
 use crate::finished::{Credits, FinishedSet, Intake, Sums};
 use crate::links::{
-    LinkStatus, LiveLinks, OutcomeCounter, Outcomes, Relays, RepeaterProbes, SavedOutcomes,
+    BriefLoads, LinkStatus, LiveLinks, OutcomeCounter, Outcomes, Relays, RepeaterProbes,
+    SavedOutcomes,
 };
 
 /// Whether a figure only rises.
@@ -56,6 +57,7 @@ macro_rules! stats {
             pub census: Census,
             /// How its consoles' links fare.
             pub links: LiveLinks,
+            brief_loads: Mutex<BriefLoads>,
             /// The relays that are up.
             pub relays: Relays,
             repeaters: Mutex<RepeaterProbes>,
@@ -166,7 +168,14 @@ impl Stats {
 
     /// Every link that has had consoles on this edge, worst first.
     pub fn link_statuses(&self, outcomes: &Outcomes) -> Vec<LinkStatus> {
-        self.links.statuses(outcomes, &self.census)
+        let mut links = self.links.statuses(outcomes, &self.census);
+        let brief_loads = self.brief_loads();
+        links.iter_mut().for_each(|link| brief_loads.show_on(link));
+        links
+    }
+
+    pub(crate) fn brief_loads(&self) -> MutexGuard<'_, BriefLoads> {
+        lock(&self.brief_loads)
     }
 
     /// Which of the map's repeaters answer it.

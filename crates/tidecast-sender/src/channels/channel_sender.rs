@@ -255,6 +255,7 @@ impl ChannelSender {
             self.title_states.values_mut().for_each(TitleState::stop_sending);
         }
         self.peers.review(moment);
+        self.shared.stats.brief_loads().forget_past(now);
         self.shared.stats.queued.set(self.shared.waiting_list().count(now));
         self.fitness.review(now, elapsed, self.transmitters.renew(now), &self.shared.stats.faults);
         self.fitness.review_reach(now, &self.sources, &self.shared.stats.faults);

@@ -8,6 +8,7 @@
 
 mod attachment;
 mod branch;
+mod brief_loads;
 mod claims;
 mod common_loss;
 mod congestion;
@@ -44,6 +45,7 @@ mod word;
 
 pub(crate) use attachment::{Attachment, Needs, Reception, Relayed};
 pub(crate) use branch::Branch;
+pub(crate) use brief_loads::BriefLoads;
 pub(crate) use claims::Claim;
 pub use claims::Claims;
 pub use division::{Division, Opening, Supply, divide};

@@ -63,6 +63,8 @@ impl LinkStatus {
         all.dedup_by(|other, kept| {
             let same = other.name == kept.name;
             if same {
+                // Only the edge at which a brief download ended knows of its load.
+                kept.multicast_bps = kept.multicast_bps.max(other.multicast_bps);
                 kept.completed += other.completed;
                 kept.failed += other.failed;
                 kept.crowd.add(&other.crowd);

@@ -1,6 +1,7 @@
 //! Counts a download's bytes, and counts and logs how it ended at this edge.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use tidecast_wire::refusal::Refusal;
 use tidecast_wire::time::Time;
@@ -72,6 +73,8 @@ impl Session {
         let is_allowed = record.bytes.total() > 0 && stats.intake().allows(came, &record, ration);
         if is_allowed {
             stats.note_ended(Ended::new(&record, &measured, ration));
+            let took = Duration::from_millis(measured.elapsed_ms);
+            stats.brief_loads().note(came, &record, took, ration.fastest_line_bps);
             let (elapsed_ms, tries) = (measured.elapsed_ms, record.repeats);
             stats.count_finished(came, record, Completion { download: id, elapsed_ms, tries });
         }
