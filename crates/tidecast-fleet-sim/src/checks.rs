@@ -55,6 +55,9 @@ pub enum Breach {
     /// The history's format rose before one of its edges had been upgraded.
     #[error("the format has risen, and edge {0} has never been able to read it")]
     EarlyFormat(EdgeId),
+    /// An edge says that a home is on a link from which a confirmed command has moved it.
+    #[error("the feed has lost an update: {0}")]
+    LostFeed(String),
     /// A group ended although most of its members never stopped.
     #[error("a group that could have gone on was replaced")]
     NeedlessStart,

@@ -6,12 +6,14 @@ use std::time::Duration;
 use bytes::Bytes;
 use rand::RngCore;
 use rand::rngs::SmallRng;
+use tidecast_fleet::feed::Kept;
 use tidecast_fleet::node::{Answer, ArchiveRequest, CopyWrite, Host, Input, Message, Node, Rule};
 use tidecast_fleet::{Error, Format};
 use tidecast_wire::catalogue::Epoch;
 use tidecast_wire::ids::EdgeId;
 use tidecast_wire::time::Time;
 
+use crate::feed_process::FeedProcess;
 use crate::store::MemoryStore;
 
 /// A real edge looks at its other clocks this often.
@@ -72,15 +74,19 @@ pub(crate) struct Process {
     pub number: u64,
     pub write: Option<CopyWrite>,
     pub awaits_archive: bool,
+    /// Its part in the feed, once that has started.
+    pub feed: Option<Box<FeedProcess>>,
 }
 
-/// The files of an edge's copy of the history.
+/// The files of an edge's copy of the history, and its feed.
 #[derive(Clone, Default)]
 pub struct Disk {
     /// The entries.
     pub history: Vec<u8>,
     /// The last checkpoint.
     pub checkpoint: Bytes,
+    /// The feed of addresses.
+    pub feed: Kept,
     pub(crate) notes: Bytes,
     pub(crate) synced: Option<u64>,
 }

@@ -7,7 +7,7 @@ use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use tidecast_fleet::node::{Rule, TICK};
-use tidecast_fleet::{Edge, Edit, Format, Genesis, Members, Standing};
+use tidecast_fleet::{Edge, Edit, Format, Genesis, Members, Standing, feed};
 use tidecast_wire::time::Time;
 
 use crate::access::{first_titles, first_token_keys};
@@ -15,6 +15,7 @@ use crate::checkpoints::Checkpoints;
 use crate::checks::{Breach, Checks};
 use crate::cluster::{Cluster, edge};
 use crate::faults::{Backup, Episode, Fault, draw_victims};
+use crate::feed::Feeds;
 use crate::limits::Limits;
 use crate::map_file::MapFile;
 use crate::mix::{Kind, Mix};
@@ -47,6 +48,10 @@ pub struct Tally {
     pub studios: u64,
     /// Runs that confirmed the gift of a product.
     pub products: u64,
+    /// Updates of the feed that were confirmed.
+    pub fed: u64,
+    /// Reads of the feed that were checked against those.
+    pub feed_reads: u64,
     /// Epochs that came into use.
     pub epochs: u64,
     /// Runs whose archive was harmed, and had to be seeded again at the end.
@@ -66,6 +71,8 @@ impl AddAssign for Tally {
         self.resumed += other.resumed;
         self.studios += other.studios;
         self.products += other.products;
+        self.fed += other.fed;
+        self.feed_reads += other.feed_reads;
         self.epochs += other.epochs;
         self.seeded += other.seeded;
         self.raised += other.raised;
@@ -79,6 +86,7 @@ struct Trial {
     operators: Operators,
     studio: Studio,
     rivals: Rivals,
+    feeds: Feeds,
     checkpoints: Checkpoints,
     checks: Checks,
     limits: Limits,
@@ -92,6 +100,17 @@ struct Trial {
 pub fn run(seed: u64, mix: &Mix, broken: Option<Rule>) -> Result<Tally, Breach> {
     let mut trial = Trial::new(seed, mix);
     trial.cluster.broken = broken;
+    play(trial, mix)
+}
+
+/// The same, on replicas of the feed that keep every rule but `broken`.
+pub fn run_breaking_feed(seed: u64, mix: &Mix, broken: feed::Rule) -> Result<Tally, Breach> {
+    let mut trial = Trial::new(seed, mix);
+    trial.feeds.broken = Some(broken);
+    play(trial, mix)
+}
+
+fn play(mut trial: Trial, mix: &Mix) -> Result<Tally, Breach> {
     trial.cluster.start_all();
     if !matches!(trial.kind, Kind::Crashes | Kind::HarmedDisks) {
         trial.wait_until(Cluster::is_settled)?;
@@ -105,6 +124,7 @@ pub fn run(seed: u64, mix: &Mix, broken: Option<Rule>) -> Result<Tally, Breach> 
     if trial.kind == Kind::Gentle && trial.cluster.status(0).group != first_group {
         return Err(Breach::NeedlessStart);
     }
+    trial.feeds.finish(&mut trial.cluster)?;
     let outcomes = &mut trial.operators.outcomes;
     let confirmed = outcomes.remove(&Standing::Confirmed).unwrap_or(0);
     let (unconfirmed, epochs) = (outcomes.values().sum(), trial.checks.epochs_used());
@@ -118,6 +138,8 @@ pub fn run(seed: u64, mix: &Mix, broken: Option<Rule>) -> Result<Tally, Breach> 
         resumed,
         studios,
         products,
+        fed: trial.feeds.confirmed(),
+        feed_reads: trial.feeds.reads(),
         ..trial.tally
     })
 }
@@ -151,6 +173,7 @@ impl Trial {
             operators: Operators::default(),
             studio: Studio::new(seed),
             rivals: Rivals::new(seed),
+            feeds: Feeds::new(seed),
             checkpoints: Checkpoints::new(seed),
             checks: Checks::default(),
             limits: Limits::default(),
@@ -179,6 +202,7 @@ impl Trial {
             }
             self.studio.maybe_begin_command(command_rate, cluster);
             self.rivals.maybe_begin_command(command_rate / 3.0, cluster);
+            self.feeds.maybe_begin_command(cluster);
             if cluster.rng.random_bool(BACKUP_RATE) {
                 backups.push(Backup::of(cluster));
             }
@@ -200,8 +224,9 @@ impl Trial {
             {
                 continue;
             }
-            let first = victims.0[0];
+            let (first, struck) = (victims.0[0], victims.0.clone());
             episodes.push(Episode::begin(fault, victims, cluster, &backups));
+            self.feeds.note_fault(fault, &struck, cluster);
             if fault.harms_disks() {
                 self.checkpoints.check(first, cluster, &self.checks)?;
             }
@@ -303,6 +328,7 @@ impl Trial {
         self.operators.step(&mut self.cluster, &mut self.checks);
         self.checks.look(&self.cluster)?;
         self.checkpoints.step(&mut self.cluster, &self.checks)?;
+        self.feeds.step(&mut self.cluster)?;
         self.rivals.look(&self.cluster)?;
         self.upgrade.iter_mut().try_for_each(|upgrade| upgrade.look(&self.cluster))?;
         self.studio.look(&self.cluster, &mut self.checks)

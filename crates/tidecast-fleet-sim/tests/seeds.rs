@@ -1,10 +1,11 @@
 //! Seeds pass when the nodes keep every rule, and the checks notice when they break one.
 //! The rules that seeds seldom reach are broken in `faults/`.
 
+use tidecast_fleet::feed;
 use tidecast_fleet::node::Rule;
 use tidecast_fleet_sim::Breach::*;
 use tidecast_fleet_sim::Fault::*;
-use tidecast_fleet_sim::{Kind, Mix, Tally, run};
+use tidecast_fleet_sim::{Kind, Mix, Tally, run, run_breaking_feed};
 
 /// Each planted breach must show within so many seeds.
 const SEEDS: u64 = 1500;
@@ -20,6 +21,7 @@ fn the_first_seeds_break_no_promise() {
         "{all:?}"
     );
     assert!(all.raised > 5, "{all:?}");
+    assert!(all.fed > 2000 && all.feed_reads > 4000, "{all:?}");
     assert!(all.resumed > 500 && all.studios > 50 && all.products > 50, "{all:?}");
 }
 
@@ -34,6 +36,27 @@ fn a_seed_always_gives_the_same_run() {
     (0..20).for_each(|seed| {
         assert_eq!(run(seed, &Mix::of(seed), None), run(seed, &Mix::of(seed), None))
     });
+}
+
+/// The search starts at the seed that last showed it.
+#[track_caller]
+fn the_feed_loses_an_update(rule: feed::Rule, mix: Mix, first: u64) {
+    let is_caught = |seed: &u64| matches!(run_breaking_feed(*seed, &mix, rule), Err(LostFeed(_)));
+    let seed = (first..first + 2 * SEEDS).find(is_caught).expect("no seed shows the breach");
+    println!("{rule:?} is caught by seed {seed}");
+    assert_eq!(run(seed, &mix, None).err(), None, "seed {seed}, with the rule kept");
+}
+
+#[test]
+fn a_feed_whose_versions_ignore_terms_loses_an_update() {
+    let mix = Mix { kind: Kind::Crashes, edges: 3, faults: [Crash, Partition].into() };
+    the_feed_loses_an_update(feed::Rule::OrderByTerm, mix, 870);
+}
+
+#[test]
+fn a_feed_that_goes_by_arrival_loses_an_update() {
+    let mix = Mix { kind: Kind::Crashes, edges: 3, faults: [Pause].into() };
+    the_feed_loses_an_update(feed::Rule::OrderByCommand, mix, 0);
 }
 
 /// Each line has a rule to break, the kind of run, its edges and faults, and the breach that must then be found.

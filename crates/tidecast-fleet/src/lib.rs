@@ -6,6 +6,7 @@ mod clock;
 mod codec;
 mod copy;
 mod error;
+pub mod feed;
 mod fleet;
 mod format;
 #[cfg(any(fuzzing, test))]

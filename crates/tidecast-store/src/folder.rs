@@ -29,7 +29,7 @@ const PROOFS: &str = "proofs";
 const PRECODED: &str = "precoded-1";
 const RUNS: &str = "-runs-";
 /// Room that objects leave for the fleet's log.
-pub(crate) const KEEP_FREE: u64 = 32 << 20;
+pub const KEEP_FREE: u64 = 32 << 20;
 /// How much an import writes between nudges to the disk.
 const IMPORT_WRITEBACK: u64 = 2 << 20;
 
@@ -317,7 +317,8 @@ fn precoded_name(layout: &Layout) -> String {
     }
 }
 
-pub(crate) fn free_bytes(disk: &StatVfs) -> u64 {
+/// What a file system has left for a user who is not root.
+pub fn free_bytes(disk: &StatVfs) -> u64 {
     disk.f_bavail.saturating_mul(disk.f_frsize)
 }
 

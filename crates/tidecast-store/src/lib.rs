@@ -36,7 +36,7 @@ use std::sync::{Mutex, MutexGuard};
 pub use disk_health::DiskHealth;
 pub use error::{Error, ReadError};
 pub use files::Wait;
-pub use folder::{import, precoded_path};
+pub use folder::{KEEP_FREE, free_bytes, import, precoded_path};
 pub use hold::{CopyCheck, CopyState, Hold};
 pub use lost::Missing;
 pub use object::StoredObject;

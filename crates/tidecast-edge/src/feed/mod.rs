@@ -1,92 +1,65 @@
 //! The feed of addresses, which edges keep on their disks and pass to each other outside the fleet's history.
 //!
-//! The leader numbers each update, once it has the latest that most voters have. An edge takes any feed with a higher
-//! version than its own, from any member. So a feed may be out of date for a second, and nothing else rests on it.
+//! The rules are those of [`Replica`]. This gives it a disk, streams and quorum reads.
 
 mod exchange;
 mod files;
+mod room;
 
-use std::collections::VecDeque;
-use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::collections::HashMap;
+use std::future::pending;
+use std::path::Path;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
+use futures_util::FutureExt;
+use futures_util::future::BoxFuture;
+pub use tidecast_fleet::feed::FeedKind;
+use tidecast_fleet::feed::{
+    Confirmed, FeedError, Input, Lead, Offer, Output, Replica, Standing, Update,
+};
 use tidecast_fleet::{Fleet, MemoryLimit};
-use tidecast_wire::ids::EdgeId;
-use tidecast_wire::network_map::{AddressTable, Feed, MAX_FED_PREFIXES};
-use tokio::sync::{Mutex, watch};
-use tokio::task::spawn_blocking;
+use tidecast_wire::network_map::Feed;
+use tokio::sync::{mpsc, oneshot, watch};
+use tokio::task::{AbortHandle, JoinSet, spawn_blocking};
+use tokio::time::sleep;
 
 pub(crate) use self::exchange::receive_table;
+use self::files::Files;
 use crate::Stats;
 
-/// An edge that has missed more changes than these gets the whole feed.
-const RECENT_UPDATES: usize = 256;
-const RECENT_PREFIXES: usize = 1 << 18;
+/// Questions beyond these are answered all the same, and prompt nothing.
+const WAITING_EVENTS: usize = 256;
 
-/// Orders feeds. The default is that of an edge which has never had one.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct Version {
-    /// The number of the last whole feed. Changes that were made to an earlier one, or to none, can't outrank it.
-    origin: u64,
-    /// It follows the time of day, so that an update outranks any that restored edges have forgotten.
-    number: u64,
-    random: u64,
-}
+type Caller = oneshot::Sender<Result<Confirmed, FeedError>>;
 
-/// What a table does to the feed.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum FeedKind {
-    /// It replaces it.
-    Whole,
-    /// It adds, moves and removes some prefixes.
-    Changes,
-}
+type Start = Box<dyn FnOnce(Arc<Keeper>) -> BoxFuture<'static, ()> + Send>;
 
-#[derive(Clone)]
-struct Update {
-    kind: FeedKind,
-    /// That of the feed which it makes.
-    version: Version,
-    table: Arc<AddressTable>,
-}
-
-#[derive(Clone, Default)]
-struct Held {
-    feed: Feed,
-    version: Version,
-    /// The version at which the feed was just its base.
-    base_version: Version,
-    /// The latest changes, each with the version that it followed.
-    recent: VecDeque<(Version, Update)>,
-}
-
-/// Why an update did not reach most voters.
-#[derive(Debug, thiserror::Error)]
-pub(crate) enum FeedError {
-    #[error("most voters did not answer for the feed, or could not store it")]
-    NoMajority,
-    #[error("a feed has at most {MAX_FED_PREFIXES} prefixes")]
-    TooMany,
-    #[error("the limit on an edge's memory leaves no room for so large a feed")]
-    NoRoom,
-    #[error("the feed was cut short or damaged on its way: {0}")]
-    Transfer(String),
+enum Event {
+    Input(Input),
+    Update(Update, Caller),
 }
 
 /// One edge's copy of the feed.
 pub(crate) struct Keeper {
     fleet: Fleet,
-    stats: Arc<Stats>,
-    folder: PathBuf,
     memory: Option<MemoryLimit>,
-    held: watch::Sender<Held>,
-    /// What the disk has. Whoever changes the feed holds this.
-    stored: Mutex<files::Stored>,
-    /// What this edge tells the others.
-    standing: watch::Sender<exchange::Standing>,
-    /// The last edge that has shown a later version.
-    ahead: watch::Sender<Option<EdgeId>>,
+    offer: watch::Receiver<Offer>,
+    events: mpsc::Sender<Event>,
+    start: Mutex<Option<Start>>,
+}
+
+/// Does what the replica asks for.
+struct Driver {
+    keeper: Arc<Keeper>,
+    stats: Arc<Stats>,
+    files: Arc<Mutex<Files>>,
+    offer: watch::Sender<Offer>,
+    events: mpsc::Receiver<Event>,
+    work: JoinSet<Input>,
+    fetch: Option<AbortHandle>,
+    callers: HashMap<u64, Caller>,
+    calls: u64,
 }
 
 impl Keeper {
@@ -98,154 +71,159 @@ impl Keeper {
         memory: Option<MemoryLimit>,
     ) -> Self {
         let (folder, own_stats) = (folder.to_owned(), stats.clone());
-        let (folder, held) = blocking(move || {
-            let held = files::load(&folder, |bytes| fits(memory, bytes));
-            own_stats.links.set_feed(held.feed.clone());
-            (folder, held)
+        let (files, kept) = blocking(move || {
+            let (files, kept) = Files::open(folder, |bytes| room::fits(memory, bytes));
+            own_stats.links.set_feed(kept.held.feed.clone());
+            (files, kept)
         })
         .await;
+        let replica = Replica::new(fleet.status().edge, kept);
+        let (offer, offered) = watch::channel(replica.offer());
+        let (sender, events) = mpsc::channel(WAITING_EVENTS);
+        let (files, (work, fetch, callers, calls)) = (Arc::new(files.into()), Default::default());
+        let start = move |keeper| {
+            Driver { keeper, stats, files, offer, events, work, fetch, callers, calls }
+                .run(replica.into())
+                .boxed()
+        };
         Self {
             fleet,
-            stats,
-            folder,
             memory,
-            stored: files::Stored::of(&held).into(),
-            standing: watch::Sender::new(exchange::Standing::stored(held.version)),
-            held: watch::Sender::new(held),
-            ahead: watch::Sender::default(),
+            offer: offered,
+            events: sender,
+            start: Mutex::new(Some(Box::new(start))),
         }
     }
 
-    pub fn feed(&self) -> Feed {
-        self.held.borrow().feed.clone()
+    /// Keeps the feed from now on.
+    pub async fn keep_level(self: Arc<Self>) {
+        let start = self.start.lock().expect("nothing panics with it").take();
+        start.expect("it is called once")(self).await
     }
 
-    /// The number of the last whole feed on its disk, if that has any feed.
+    /// A number that is higher for a much later feed, if its disk has any.
     pub fn stored_origin(&self) -> Option<u64> {
-        let stored = self.standing.borrow().stored;
-        (stored != Version::default()).then_some(stored.origin)
+        let stored = self.standing().stored;
+        (stored != Default::default()).then_some(stored.origin)
     }
 
-    /// Fails unless a table of this size can be read and merged beside the present feed.
+    /// What it tells other edges.
+    pub fn standing(&self) -> Standing {
+        self.offer.borrow().standing(tidecast_net::now())
+    }
+
+    /// Fails unless a command's table of this size can be taken, and the result be replaced in its turn.
     pub fn check_room(&self, kind: FeedKind, bytes: u64) -> Result<(), FeedError> {
-        let copied = if kind == FeedKind::Changes { self.held.borrow().feed.bytes() } else { 0 };
-        fits(self.memory, bytes.saturating_mul(2).saturating_add(copied))
-            .then_some(())
-            .ok_or(FeedError::NoRoom)
+        let needed = room::to_keep(&self.offer.borrow().held.feed, kind, bytes);
+        room::fits(self.memory, needed).then_some(()).ok_or(FeedError::NoRoom)
     }
 
-    /// Makes an update, as the leader. Once most voters have stored it, it returns the edges that have not.
-    pub async fn update(
-        &self,
-        kind: FeedKind,
-        table: AddressTable,
-    ) -> Result<Vec<EdgeId>, FeedError> {
-        let mut stored = self.stored.lock().await;
-        // A leader that is paused from here on must not outrank its successor.
-        let began = self.fleet.stamp_time().unwrap_or(0);
-        let (latest, holder) = self.latest_of_most_voters().await?;
-        if kind == FeedKind::Changes && latest > self.version() {
-            self.fetch(holder, &mut stored).await?;
+    /// Makes an update, as the leader. It returns once most voters have stored it.
+    pub async fn update(&self, update: Update) -> Result<Confirmed, FeedError> {
+        let (caller, answer) = oneshot::channel();
+        self.events.send(Event::Update(update, caller)).await.ok();
+        answer.await.unwrap_or(Err(FeedError::NotLeader))
+    }
+
+    /// A feed with every update that was confirmed before the call, and with no other. A quorum read must come first.
+    pub async fn confirmed(&self) -> Result<Feed, FeedError> {
+        if !self.fleet.feed_view().allows_feed {
+            return Ok(Feed::default());
         }
-        let number = began.max(latest.number.saturating_add(1));
-        let origin = if kind == FeedKind::Whole { number } else { self.version().origin };
-        let version = Version { origin, number, random: rand::random() };
-        self.take(vec![Update { kind, version, table: table.into() }], &mut stored).await?;
-        // No other update follows until this has spread, so an edge that has a later version has lost this one.
-        self.spread(version).await
+        let lead = self.lead().await?;
+        self.offer.borrow().confirmed_by(&lead)
     }
 
-    fn version(&self) -> Version {
-        self.held.borrow().version
-    }
-
-    /// It serves by the new feed even if that can't be stored.
-    async fn take(
-        &self,
-        updates: Vec<Update>,
-        stored: &mut files::Stored,
-    ) -> Result<(), FeedError> {
-        let (held, stats) = (self.held.borrow().clone(), self.stats.clone());
-        let next = blocking(move || {
-            let next = updates.into_iter().try_fold(held, Held::after)?;
-            stats.links.set_feed(next.feed.clone());
-            Some(next)
-        });
-        self.held.send_replace(next.await.ok_or(FeedError::TooMany)?);
-        self.store(stored).await;
-        Ok(())
-    }
-
-    async fn store(&self, stored: &mut files::Stored) {
-        let (held, folder, before) = (self.held.borrow().clone(), self.folder.clone(), *stored);
-        if before == files::Stored::of(&held) {
-            return;
-        }
-        let (version, after) = (held.version, files::Stored::of(&held));
-        match blocking(move || files::save(&folder, &held, before)).await {
-            Ok(()) => {
-                *stored = after;
-                self.standing.send_replace(exchange::Standing::stored(version));
-            }
-            Err(cause) => self.note_failure(version, format_args!("can't store the feed: {cause}")),
-        }
-    }
-
-    fn note_failure(&self, version: Version, cause: impl std::fmt::Display) {
-        self.standing.send_modify(|standing| {
-            if standing.failed <= standing.stored {
-                tracing::warn!("{cause}");
-            }
-            standing.failed = standing.failed.max(version);
-        });
-    }
-}
-
-impl Held {
-    /// It is `None` if the feed would be too large.
-    fn after(mut self, update: Update) -> Option<Self> {
-        let version = update.version;
-        let feed = match update.kind {
-            FeedKind::Whole => {
-                (update.table.prefixes() <= MAX_FED_PREFIXES).then_some(())?;
-                self.recent.clear();
-                Feed { base: update.table, changes: Arc::default() }
-            }
-            FeedKind::Changes => {
-                let feed = self.feed.with(&update.table)?;
-                self.recent.push_back((self.version, update));
-                feed
-            }
+    async fn lead(&self) -> Result<Lead, FeedError> {
+        let (leader, term) = self.fleet.feed_view().leader.ok_or(FeedError::NotLevel)?;
+        let standing = match leader == self.fleet.status().edge {
+            true => self.standing(),
+            false => self.ask(leader).await?,
         };
-        let prefixes =
-            |all: &VecDeque<(_, Update)>| all.iter().map(|it| it.1.table.prefixes()).sum();
-        while self.recent.len() > RECENT_UPDATES || RECENT_PREFIXES < prefixes(&self.recent) {
-            self.recent.pop_front();
-        }
-        let has_same_base = Arc::ptr_eq(&feed.base, &self.feed.base);
-        let base_version = if has_same_base { self.base_version } else { version };
-        Some(Self { feed, version, base_version, recent: self.recent })
-    }
-
-    /// What brings an edge with another version to this one.
-    fn updates_since(&self, theirs: Version) -> Vec<Update> {
-        if let Some(first) = self.recent.iter().position(|(before, _)| *before == theirs) {
-            return self.recent.iter().skip(first).map(|(_, update)| update.clone()).collect();
-        }
-        let Feed { base, changes } = self.feed.clone();
-        let mut all =
-            vec![Update { kind: FeedKind::Whole, version: self.base_version, table: base }];
-        if self.version != self.base_version {
-            all.push(Update { kind: FeedKind::Changes, version: self.version, table: changes });
-        }
-        all
+        standing.lead_of(term).cloned()
     }
 }
 
-fn fits(memory: Option<MemoryLimit>, bytes: u64) -> bool {
-    memory.is_none_or(|limit| bytes <= (limit.left)())
+impl Driver {
+    async fn run(mut self, mut replica: Box<Replica>) {
+        loop {
+            let input = self.next_input(replica.tick_within()).await;
+            let (view, stats) = (self.keeper.fleet.feed_view(), self.stats.clone());
+            let outputs;
+            (replica, outputs) = blocking(move || {
+                let outputs = replica.handle(input, &view, &mut rand::rng());
+                // Finding the links of a large feed takes too long for the runtime's threads.
+                for output in &outputs {
+                    if let Output::Serve(feed) = output {
+                        stats.links.set_feed(feed.clone());
+                    }
+                }
+                (replica, outputs)
+            })
+            .await;
+            self.offer.send_replace(replica.offer());
+            outputs.into_iter().for_each(|output| self.perform(output));
+        }
+    }
+
+    async fn next_input(&mut self, tick_within: Duration) -> Input {
+        if let Some((call, _)) = self.callers.extract_if(|_, caller| caller.is_closed()).next() {
+            return Input::Abandoned(call);
+        }
+        tokio::select! {
+            Some(event) = self.events.recv() => self.input_of(event),
+            Some(Ok(input)) = self.work.join_next() => input,
+            () = sleep(tick_within) => Input::Tick,
+        }
+    }
+
+    fn input_of(&mut self, event: Event) -> Input {
+        match event {
+            Event::Input(input) => input,
+            Event::Update(update, caller) => {
+                self.calls += 1;
+                self.callers.insert(self.calls, caller);
+                Input::Update(self.calls, update)
+            }
+        }
+    }
+
+    fn perform(&mut self, output: Output) {
+        let keeper = self.keeper.clone();
+        match output {
+            Output::Ask(edge) => {
+                let standing = async move { keeper.ask(edge).await.ok().map(Box::new) };
+                self.work.spawn(standing.map(move |it| Input::Answered(edge, it)));
+            }
+            Output::Fetch { number, edge, have } => {
+                let delivery = async move { keeper.fetch(edge, have).await.map(Box::new) };
+                let fetch = self.work.spawn(delivery.map(move |it| Input::Fetched(number, it)));
+                self.fetch.replace(fetch).inspect(|earlier| earlier.abort());
+            }
+            Output::Store(kept) => {
+                let files = self.files.clone();
+                let save = move || files.lock().expect("no save panics").save(&kept);
+                self.work
+                    .spawn_blocking(move || Input::Stored(save().map_err(|it| it.to_string())));
+            }
+            Output::Read(number) => {
+                let read =
+                    async move { Input::Read(number, keeper.fleet.catch_up().await.is_ok()) };
+                self.work.spawn(read.boxed());
+            }
+            Output::Serve(_) => {}
+            Output::Answer(call, answer) => {
+                self.callers.remove(&call).map(|caller| caller.send(answer));
+            }
+        }
+    }
 }
 
+/// It never returns if the runtime is shutting down.
 async fn blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
-    spawn_blocking(work).await.expect("it does not panic")
+    match spawn_blocking(work).await {
+        Ok(result) => result,
+        Err(error) if error.is_cancelled() => pending().await,
+        Err(error) => std::panic::resume_unwind(error.into_panic()),
+    }
 }

@@ -29,7 +29,7 @@ impl Cluster {
             }
             let node = node.reading(machine.reads);
             self.machines[index].process =
-                Some(Process { node, number, write: None, awaits_archive: false });
+                Some(Process { node, number, write: None, awaits_archive: false, feed: None });
             let phase = TICK.mul_f64(self.rng.random());
             self.schedule(index, phase, Event::Own(number, Own::Tick));
         }
@@ -44,7 +44,7 @@ impl Cluster {
     }
 
     pub(crate) fn node_with(&self, edge: EdgeId, disk: Disk) -> Node {
-        let Disk { history, checkpoint, notes, synced } = disk;
+        let Disk { history, checkpoint, notes, synced, .. } = disk;
         Node::new(edge, &self.key, CopyBytes { history: history.into(), notes, checkpoint, synced })
     }
 

@@ -4,6 +4,7 @@ mod archives;
 mod clocks;
 mod commands;
 mod disks;
+mod feed;
 mod formats;
 mod leaders;
 mod lost_bans;

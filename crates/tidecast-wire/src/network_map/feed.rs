@@ -90,6 +90,18 @@ impl AddressTable {
         (is_sound && links.len() < GONE as usize).then_some(Self { links, prefixes })
     }
 
+    /// About how much memory it takes.
+    pub fn bytes(&self) -> u64 {
+        let prefixes: usize = self.prefixes.pieces().map(|it| it.len()).sum();
+        (prefixes + NAME_BYTES * self.links.len()) as u64
+    }
+
+    /// The changes of this table and then those of a later one, as one table.
+    #[must_use]
+    pub fn followed_by(&self, later: &Self) -> Self {
+        self.with(later, true)
+    }
+
     /// This table with a later one's changes. It names only the links that it still has.
     fn with(&self, later: &Self, keeps_gone: bool) -> Self {
         let (mut links, mut numbers) = (Vec::new(), HashMap::new());
@@ -153,7 +165,7 @@ impl Feed {
     /// The feed after some changes, unless it would then have over [`MAX_FED_PREFIXES`].
     pub fn with(&self, changes: &AddressTable) -> Option<Self> {
         let feed =
-            Self { base: self.base.clone(), changes: self.changes.with(changes, true).into() };
+            Self { base: self.base.clone(), changes: self.changes.followed_by(changes).into() };
         if feed.prefixes() > MAX_FED_PREFIXES {
             None
         } else if feed.changes.prefixes() < FOLD_AT {
@@ -165,11 +177,21 @@ impl Feed {
 
     /// About how much memory it takes.
     pub fn bytes(&self) -> u64 {
-        let of = |table: &AddressTable| {
-            table.prefixes.pieces().map(|it| it.len()).sum::<usize>()
-                + NAME_BYTES * table.links.len()
-        };
-        (of(&self.base) + of(&self.changes)) as u64
+        self.base.bytes() + self.changes.bytes()
+    }
+
+    /// Whether changes to so many prefixes can cause a fold, which copies the base.
+    pub fn folds_at(&self, prefixes: u64) -> bool {
+        prefixes.saturating_add(self.changes.prefixes() as u64) >= FOLD_AT as u64
+    }
+
+    /// The link that it names for just this address, whatever it says of shorter prefixes.
+    pub fn name_of(&self, address: IpAddr) -> Option<&Name> {
+        let length = Prefix::from(address).prefix_len();
+        let (table, (_, value)) = [&self.changes, &self.base].into_iter().find_map(|table| {
+            Some((table, table.prefixes.matches(address).find(|it| it.0 == length)?))
+        })?;
+        table.links.get(value as usize)
     }
 
     /// Whether it is a clone of the other.

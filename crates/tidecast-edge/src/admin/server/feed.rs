@@ -5,12 +5,13 @@ use std::net::IpAddr;
 use futures_util::FutureExt;
 use quinn::{RecvStream, SendStream};
 use tidecast_fleet::Format;
+use tidecast_fleet::feed::{Confirmed, FeedError, FeedKind, Update};
 use tidecast_wire::network_map::Addresses;
 use tokio::task::spawn_blocking;
 
 use super::{Server, agreed, refused, reply};
 use crate::admin::protocol::{Answer, Done, Failure, Fed, Placed};
-use crate::feed::{FeedError, FeedKind, receive_table};
+use crate::feed::receive_table;
 
 impl Server {
     /// Only the leader takes an update, so that two at once don't undo each other.
@@ -21,22 +22,30 @@ impl Server {
         receive: &mut RecvStream,
     ) -> Answer<Fed> {
         agreed(self.fleet.require(Format::V0_7).boxed()).await?;
-        let check_lead = || {
-            let status = self.fleet.status();
-            let leads = status.leader == Some(status.edge);
-            leads.then_some(()).ok_or_else(|| Failure::NotNow("it does not lead the fleet".into()))
-        };
-        check_lead()?;
+        let status = self.fleet.status();
+        if status.leader != Some(status.edge) {
+            return Err(Failure::NotNow(FeedError::NotLeader.to_string()));
+        }
         self.feed.check_room(kind, bytes).map_err(failure)?;
+        // An update must not count as later than its arrival.
+        let ticket = self.feed.standing().lead.and_then(|it| it.ticket);
         reply(send, Ok(Done {})).await;
-        let table = receive_table(receive, bytes).await.map_err(failure)?;
-        check_lead()?;
-        let lacking = self.feed.update(kind, table).boxed().await.map_err(failure)?;
-        Ok(Fed { prefixes: self.feed.feed().prefixes() as u64, lacking })
+        let table = receive_table(receive, bytes).await.map_err(failure)?.into();
+        let outcome = tokio::select! {
+            outcome = self.feed.update(Update { kind, table, ticket }) => outcome,
+            _ = send.stopped() => Err(FeedError::Transfer("its command has gone".into())),
+        };
+        match outcome {
+            Ok(Confirmed { prefixes, lacking, .. }) => Ok(Fed { prefixes, lacking }),
+            // A stream outlasts full disks, as it does any other outage.
+            Err(error @ FeedError::NotStored(_)) if kind == FeedKind::Whole => Err(refused(error)),
+            Err(error) => Err(failure(error)),
+        }
     }
 
     pub(super) async fn links_of(&self, address: IpAddr) -> Answer<Placed> {
-        let (map, feed) = (self.network(false)?, self.feed.feed());
+        agreed(self.fleet.catch_up().boxed()).await?;
+        let (map, feed) = (self.network(false)?, self.feed.confirmed().await.map_err(failure)?);
         let place = move || {
             let path = map.path(Addresses::new(map.clone(), feed).link_of(address));
             Placed { links: path.map(|link| map.link(link).name.clone()).collect() }
@@ -48,6 +57,6 @@ impl Server {
 fn failure(error: FeedError) -> Failure {
     match error {
         FeedError::TooMany | FeedError::NoRoom => refused(error),
-        FeedError::NoMajority | FeedError::Transfer(_) => Failure::NotNow(error.to_string()),
+        _ => Failure::NotNow(error.to_string()),
     }
 }
