@@ -20,6 +20,9 @@ const STRETCHES: u64 = 16;
 const LEAST_STRETCH: u64 = 16 << 20;
 /// How many layers of text and compression are undone.
 const LAYERS: u8 = 8;
+/// How many of those may be guesses. A false start of zlib can pass bytes through as they are, with the same false
+/// starts in them, so each further guess multiplies the time for some tables of numbers.
+const GUESSES: u8 = 3;
 /// To start a decoder takes about as long as to search so many bytes.
 const COST_OF_A_START: u64 = 4 << 10;
 /// Pixels or samples can repeat a magic number. It is given up after so many false starts in one chunk.
@@ -34,6 +37,8 @@ const FAILED_READS: usize = 8;
 struct Layer<'a> {
     bytes: &'a dyn ReadAt,
     depth: u8,
+    /// How many of the layers around it have no sure magic number.
+    guesses: u8,
     path: &'a Path,
     allowance: &'a Allowance<'a>,
 }
@@ -74,7 +79,7 @@ pub fn search_file(
     let search_stretch = |nth| {
         let (mut search, start) = (search.clone(), nth * stretch);
         let range = start..start + stretch + KeySearch::LONGEST as u64;
-        Layer { bytes, depth: 0, path, allowance }.search(&mut search, range)?;
+        Layer { bytes, depth: 0, guesses: 0, path, allowance }.search(&mut search, range)?;
         io::Result::Ok(search)
     };
     let stretches = (0..length.div_ceil(stretch)).into_par_iter().map(search_stretch);
@@ -112,11 +117,12 @@ impl Layer<'_> {
             }
         });
         tries.iter_mut().for_each(|tries| tries.false_starts_in_chunk = 0);
-        let starts = unpack::starts(chunk.bytes, chunk.offset == 0);
+        let starts = unpack::starts(chunk.bytes, chunk.offset == 0 && self.guesses == 0);
         for Start { at, form, magic } in starts.into_iter().filter(|start| start.at < chunk.own) {
             tries.resize_with(tries.len().max(magic + 1), Tries::default);
             let start = chunk.offset + at as u64;
-            if tries[magic].allows(start) && may_go_deeper(COST_OF_A_START) {
+            let may_guess = self.guesses < GUESSES || !form.is_a_guess();
+            if may_guess && tries[magic].allows(start) && may_go_deeper(COST_OF_A_START) {
                 tries[magic].note(start, self.open(search, form, start, &chunk.bytes[at..]));
             }
         }
@@ -127,7 +133,8 @@ impl Layer<'_> {
         let mut packed = BufReader::new(Tail::new(self.bytes, start, head));
         let outcome = form.unpack(head, &mut packed, &mut |decoder| {
             let bytes = &Unpacked::new(Metered { decoder, allowance: self.allowance });
-            Layer { bytes, depth: self.depth + 1, ..self }.search(search, 0..u64::MAX)
+            let guesses = self.guesses + u8::from(form.is_a_guess());
+            Layer { bytes, depth: self.depth + 1, guesses, ..self }.search(search, 0..u64::MAX)
         });
         Opened { length: packed.stream_position().unwrap_or(0), is_whole: outcome.is_ok() }
     }

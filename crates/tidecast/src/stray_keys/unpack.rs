@@ -106,6 +106,11 @@ pub fn starts(bytes: &[u8], are_first: bool) -> Vec<Start> {
 type ReadEach<'a> = &'a mut dyn FnMut(&mut dyn Read) -> io::Result<()>;
 
 impl Form {
+    /// Whether bytes of other kinds often look like its start.
+    pub fn is_a_guess(self) -> bool {
+        matches!(self, Self::Zlib | Self::BareDeflate | Self::Lzma { .. } | Self::UsualLzma { .. })
+    }
+
     /// Any data has a short magic number often, and those places must not use up the false starts.
     fn may_start(self, head: &[u8]) -> bool {
         match self {

@@ -267,6 +267,14 @@ def zipped(method):
 }
 
 #[test]
+fn a_table_that_looks_like_zlib_inside_itself_is_published() {
+    let (work, _up) = Workdir::with_fleet();
+    // Each row starts a stored block, which gives the later rows as they are.
+    std::fs::write(work.path("table"), b"\x78\x9c\x01\xff\xff\0\0".repeat(64)).unwrap();
+    work.run("publish --fleet fleet table --name table");
+}
+
+#[test]
 fn a_file_that_unpacks_to_too_much_is_refused() {
     let (work, _up) = Workdir::with_fleet();
     let zeros = zstd::encode_all(&vec![0; 16 << 20][..], 1).unwrap();
