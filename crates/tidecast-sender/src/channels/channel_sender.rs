@@ -330,6 +330,10 @@ impl ChannelSender {
         for title in served {
             let title_state = self.title_states.entry(title.id());
             let title_state = title_state.or_insert_with(|| TitleState::new(moment.now, title));
+            // This edge has missed a withdrawal, after which another publisher brought the title back.
+            if title_state.channel_map.title.copy() != title.copy() {
+                *title_state = TitleState::new(moment.now, title);
+            }
             title_state.precoded = title.plan.channels.is_empty() || blocks.can_send(&title.copy());
         }
         // Checking many titles at once would look like a freeze.

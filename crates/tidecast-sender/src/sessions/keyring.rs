@@ -79,6 +79,11 @@ impl Keyring {
 
 pub type Keyrings = BTreeMap<TitleId, Arc<Keyring>>;
 
+/// A title that returns from a withdrawal keeps its ID, but has the copy of whoever published it again.
 pub fn keyring<'a>(keyrings: &'a mut Keyrings, title: &Arc<Title>) -> &'a Arc<Keyring> {
-    keyrings.entry(title.id()).or_insert_with(|| Keyring::new(title).into())
+    let keyring = keyrings.entry(title.id()).or_insert_with(|| Keyring::new(title).into());
+    if keyring.title().copy() != title.copy() {
+        *keyring = Keyring::new(title).into();
+    }
+    keyring
 }

@@ -221,8 +221,9 @@ impl Session {
             inside(context.moment, &self.identity, self.address)?;
             self.inside = place;
         }
-        // The fleet has lost the publish that was offered. A new hello gets what the name stands for now.
-        if title.id() != self.grants.title().id() {
+        // The fleet has lost the publish that was offered, or freed its copy. A new hello gets what the name stands
+        // for now.
+        if title.id() != self.grants.title().id() || title.copy() != self.grants.title().copy() {
             return Err(Refusal::Filling);
         }
         if title.release_at != self.release_at {

@@ -13,6 +13,7 @@ use tidecast_wire::packet::channel_id_of;
 use tidecast_wire::proof::lone_block_hash;
 use tidecast_wire::refusal::Refusal;
 use tidecast_wire::secret::Secret;
+use tidecast_wire::studio::Studio;
 
 use crate::test_shard::{TestShard, Told};
 use crate::{LINE_BPS, Store, room_for, title_name};
@@ -61,4 +62,26 @@ fn nothing_of_a_lost_title_is_served_for_the_one_that_takes_its_number() {
             [Told::Refused(Refusal::Misbehaved)]
         );
     }
+}
+
+/// The edge never sees the withdrawal between the two publishes.
+#[test]
+fn a_title_that_returns_with_another_copy_is_read_from_that() {
+    let mut shard = TestShard::new(room_for(4));
+    shard.enrol(0);
+    shard.report(0, 3);
+    shard.run_until(500);
+    shard.title().studio = Some(Studio::without_id("hawk").into());
+    assert_eq!(shard.report(0, 3), [Told::Refused(Refusal::Filling)]);
+    shard.run_until(700);
+
+    shard.edge.store.read_from.clear();
+    shard.edge.output.packets.clear();
+    shard.enrol(2);
+    shard.report(2, 3);
+    shard.say(2, Request::Fetch(vec![0]));
+    let told = shard.run_until(1700);
+    assert!(told.contains(&(2, Told::Block)) && !shard.edge.output.packets.is_empty());
+    let copy = shard.title().copy();
+    assert_eq!(shard.edge.store.read_from, [copy]);
 }

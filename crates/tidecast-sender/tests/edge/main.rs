@@ -159,6 +159,8 @@ struct Store {
     cached_bytes: usize,
     /// What it was last asked to keep in memory.
     warm: Vec<CopyId>,
+    /// The copies that rows and blocks have been read from.
+    read_from: Vec<CopyId>,
 }
 
 /// Finishes a read, and returns its block if it was still wanted.
@@ -175,6 +177,13 @@ impl Store {
             waiting: None,
             cached_bytes: 0,
             warm: Vec::new(),
+            read_from: Vec::new(),
+        }
+    }
+
+    fn note_read(&mut self, copy: &CopyId) {
+        if !self.read_from.contains(copy) {
+            self.read_from.push(*copy);
         }
     }
 
@@ -217,6 +226,7 @@ impl Blocks for Store {
     }
 
     fn read_row(&mut self, copy: &CopyId, generation: Generation, id: RowId) -> Read<CodedRow> {
+        self.note_read(copy);
         if copy.layout.length() > self.hashes.layout().length() {
             return Read::ready(Some(dealing::row_of_zeros(&copy.layout, generation, id)));
         }
@@ -239,7 +249,8 @@ impl Blocks for Store {
         Read::ready(Some(self.hashes.clone()))
     }
 
-    fn read_block(&mut self, _: &CopyId, block: BlockIndex) -> Read<Arc<ProvenBlock>> {
+    fn read_block(&mut self, copy: &CopyId, block: BlockIndex) -> Read<Arc<ProvenBlock>> {
+        self.note_read(copy);
         self.read(block, Arc::clone)
     }
 
