@@ -58,6 +58,10 @@ impl Server {
     /// Refuses a studio whose names the history has given to another. It adds one that the history lacks, as it was
     /// issued while the fleet was down, by an earlier release, or since the backup that the archive was restored from.
     pub(super) async fn admit_studio(&self, studio: Studio, request: &Request) -> Answer<()> {
+        // A refusal ends the command, so an edge that may be behind must not give it.
+        if self.fleet.committed().check_studio(&studio).is_err() {
+            agreed(self.fleet.catch_up().boxed()).await?;
+        }
         let state = self.fleet.committed();
         state.check_studio(&studio).map_err(refused)?;
         let moves_bytes = matches!(
