@@ -184,10 +184,26 @@ impl OneBranch {
                         next.build
                     );
                 }
-                Ok(say!("{name} is {}", describe(&branch))?)
+                say!("{name} is {}", describe(&branch))?;
+                if let (Destination::Fleet(fleet), Some(to)) = (self.to.open()?, branch.last_move())
+                {
+                    report_loss(&fleet.client()?, name, &to.build);
+                }
+                Ok(())
             }
             None => Ok(say!("Removed {name}")?),
         }
+    }
+}
+
+/// Warns if a branch leads to a build that the edges have lost. This follows the move, which nothing may hold up: it
+/// also takes players off a build that may do harm.
+fn report_loss(client: &Client, branch: &Name, build: &Name) {
+    if let Some(title) = client.lost_titles(build).unwrap_or_default().first() {
+        note!(
+            "Warning: no edge has a good copy of {title}, so players of {branch} may be unable to get {build}. \
+             Publish its folder again, or move the branch with `tidecast branch set`"
+        );
     }
 }
 

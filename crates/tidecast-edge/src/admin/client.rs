@@ -388,6 +388,17 @@ impl Client {
         Ok(titles.into_iter().map(with_copies).collect())
     }
 
+    /// Those of a title and its parts that no edge has a good copy of. Every edge is asked only if one has a doubt,
+    /// since that waits for those that are down.
+    pub fn lost_titles(&self, of: &Name) -> Result<Vec<Name>, Error> {
+        let lost = |titles: Vec<TitleStatus>| {
+            let own = titles.into_iter().filter(|title| title.name.whole() == of.as_str());
+            Vec::from_iter(own.filter(|title| title.lost && !title.withdrawn).map(|it| it.name))
+        };
+        let Report { titles, .. } = self.ask(Request::Figures {})?;
+        if lost(titles).is_empty() { Ok(Vec::new()) } else { self.list().map(lost) }
+    }
+
     /// Every title, or one and its parts, with the changes that wait for the archive. Copies are not counted.
     pub fn committed_titles(&self, of: Option<&Name>) -> Result<Vec<TitleStatus>, Error> {
         let Titles { titles } = self.ask(Request::Titles { committed: true, of: of.cloned() })?;
