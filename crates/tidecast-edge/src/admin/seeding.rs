@@ -10,6 +10,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
+use std::time::UNIX_EPOCH;
 
 use futures_util::future::join_all;
 use tidecast_archive::Location;
@@ -17,7 +18,7 @@ use tidecast_fleet::{
     Archive, ArchiveError, ArchiveId, BadEntry, COPY_FILE, Chain, Flaw, Format, LocalCopy, Place,
 };
 use tidecast_trust::{ArchiveAddress, ArchiveKey, FleetDir};
-use tidecast_wire::ids::EdgeId;
+use tidecast_wire::ids::{EdgeId, Name};
 
 use super::link::{FLEET_WAIT, Link};
 use super::old_archives::{self, Mark, open};
@@ -76,6 +77,7 @@ pub(super) async fn seed(
     let held = Trail::follow(target.clone(), fleet, &key).await;
     held.check_fit_for(&chain).map_err(in_the_way)?;
     let (was_empty, is_marked_in_vain) = (held.id.is_none(), held.is_circular);
+    let in_target = held.chain.clone();
     copies.add(held);
     archive.prefill(&chain, copies.known_confirmed(&chain)).await.map_err(&unusable)?;
 
@@ -86,7 +88,8 @@ pub(super) async fn seed(
             "{cause}. The edges may have left the old archive, so run this again"
         ))
     };
-    let chain = copies.choose(from).map_err(unfinished)?;
+    let mut chain = copies.choose(from).map_err(unfinished)?;
+    let mut lost = copies.adopt_orphans(&mut chain, in_target);
     archive.seed(&chain, id).await.map_err(&unusable).map_err(unfinished)?;
     if is_marked_in_vain {
         archive.reopen().await.map_err(&unusable)?;
@@ -100,8 +103,8 @@ pub(super) async fn seed(
     if let Some(rival) = archive.moves().await.map_err(&unusable)?.pop() {
         return Err(unusable(ArchiveError::Moved(rival.place)));
     }
-    let lost = copies.all().flat_map(|copy| copy.titles_lost_to(&chain));
-    warnings.extend(BTreeSet::from_iter(lost).iter().map(|title| {
+    lost.extend(copies.all().flat_map(|copy| copy.titles_lost_to(&chain)));
+    warnings.extend(lost.iter().map(|title| {
         format!("the title {title} is given up, as this history has withdrawn it or has no place for it. Publish it again if you want it")
     }));
     if was_empty
@@ -301,9 +304,33 @@ impl Copies {
         used().all(|trail| trail.end().address != *address).then(|| whole.end())
     }
 
-    /// The ends of the copies that have only confirmed entries.
+    /// The copies that have only confirmed entries.
+    fn confirmed(&self) -> impl Iterator<Item = &Chain> {
+        self.archives.iter().map(|trail| &trail.chain).chain([&self.folder])
+    }
+
     fn confirmed_heads(&self) -> impl Iterator<Item = Place> {
-        self.archives.iter().map(|trail| &trail.chain).chain([&self.folder]).map(Chain::head)
+        self.confirmed().map(Chain::head)
+    }
+
+    /// Adds to a chain the bans and publishes that no edge could bring back. Returns the titles that it can't hold.
+    fn adopt_orphans(&self, chain: &mut Chain, in_target: Chain) -> BTreeSet<Name> {
+        // Entries that are in the new place already stay there, as after a seeding that was cut short.
+        if in_target.contains(chain.head()) {
+            *chain = in_target;
+        }
+        let goes_further = |other: &Chain, head| other.contains(head) && other.head() != head;
+        let now = UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
+        let mut left_out = BTreeSet::new();
+        for copy in self.confirmed() {
+            // A longer copy may have undone its bans.
+            let is_covered = self.edges.values().any(|edge| edge.contains(copy.head()))
+                || self.confirmed().any(|other| goes_further(other, copy.head()));
+            if !is_covered {
+                left_out.append(&mut chain.adopt_orphans_of(copy, now));
+            }
+        }
+        left_out
     }
 
     /// How many of a chain's entries can't lose their slots before the edges have left the old archive.
@@ -324,8 +351,7 @@ impl Copies {
     }
 
     fn all(&self) -> impl Iterator<Item = &Chain> {
-        let archives = self.archives.iter().map(|trail| &trail.chain);
-        self.edges.values().chain(archives).chain([&self.folder])
+        self.edges.values().chain(self.confirmed())
     }
 
     fn choose(&self, from: Seed) -> Result<Chain, Error> {

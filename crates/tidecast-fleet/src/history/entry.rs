@@ -150,6 +150,9 @@ pub struct Appendix {
     pub granted: Option<Since>,
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     pub in_force: InForce,
+    /// The time of day when each orphan that it decides was first made, by its stamp's ID.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub first_made: BTreeMap<u64, u64>,
 }
 
 /// The builds that edges served on each branch from which an entry drops any, when that entry was decided.
@@ -244,6 +247,14 @@ pub enum Verdict {
 }
 
 impl Verdict {
+    /// A refusal as a history of this format can hold it.
+    pub fn refusal(rejection: Rejection, format: Format) -> Self {
+        match rejection.format() > format {
+            true => Self::Refused(Rejection::InWords(rejection.to_string())),
+            false => Self::Refused(rejection),
+        }
+    }
+
     pub fn restriction(&self) -> Option<Edit> {
         match self {
             Self::Made(edit) | Self::Reinstated(edit) => edit.restriction(),

@@ -3,25 +3,70 @@
 //! A reinstated change can only call a move off, and every version must apply it alike. So the leader adds an ordinary
 //! edit for the builds that the branch is to lose.
 
+use std::cell::OnceCell;
+use std::collections::BTreeMap;
+
 use tidecast_wire::catalogue::{Branch, Catalogue, Move};
 use tidecast_wire::ids::Name;
 
+use super::chain::Chain;
 use super::edit::Edit;
+use super::entry::Place;
 use super::guard::Subject;
 use super::state::State;
+
+/// Follows the branches through the edits that lost their slots, to find the rollbacks that outrank the winner's moves.
+pub(super) struct LostMoves<'a> {
+    loser: &'a Chain,
+    winner: &'a Chain,
+    fork: Place,
+    /// It takes a replay, and is seldom needed.
+    at_fork: OnceCell<State>,
+    /// The branches that have been edited so far, unless that removed them.
+    edited: BTreeMap<Name, Option<Branch>>,
+}
+
+impl<'a> LostMoves<'a> {
+    pub fn new(loser: &'a Chain, winner: &'a Chain, fork: Place) -> Self {
+        Self { loser, winner, fork, at_fork: OnceCell::new(), edited: BTreeMap::new() }
+    }
+
+    /// Takes in the next edit. If it took the branch's build away after the winner last moved that branch, this returns
+    /// the entry of that move. A move forward overrules none, since it lacks the winner's builds only by chance.
+    pub fn note(
+        &mut self,
+        name: &Name,
+        new: &Option<Branch>,
+        now: u64,
+        made_at: Option<u64>,
+    ) -> Option<Place> {
+        let old = self.edited.insert(name.clone(), new.clone());
+        let slot = self.winner.state().guard.last(&Subject::Branch(name.clone())).grant;
+        (slot > self.fork.slot).then_some(())?;
+        let (place, (_, appendix)) = self.winner.opened(slot..=slot).next()?;
+        (appendix.made_at? < made_at?).then_some(())?;
+        let Some(new) = new else { return Some(place) };
+        let old = old.unwrap_or_else(|| {
+            let at_fork = self.at_fork.get_or_init(|| self.loser.state_at(self.fork.slot));
+            at_fork.catalogue.branches.get(name).cloned()
+        })?;
+        (!new.has(old.current(now)?, u64::MAX)).then_some(place)
+    }
+}
 
 impl State {
     /// What this history's branch is to bring to the `winner`, which drops any build that it lacks. If that need
     /// not mean that the build was taken back, it is the winner's own, with its coming move no sooner than here.
+    /// So it is if the winner has moved it since the slot `overruled`.
     pub(super) fn branch_for(
         &self,
-        (winner, fork): (&Self, u64),
+        (winner, overruled): (&Self, u64),
         name: &Name,
         (was_removed, now): (bool, u64),
     ) -> Option<Branch> {
         let own = self.catalogue.branches.get(name);
         let Some(theirs) = winner.catalogue.branches.get(name) else { return own.cloned() };
-        let has_moved_there = winner.guard.last(&Subject::Branch(name.clone())).grant > fork;
+        let has_moved_there = winner.guard.last(&Subject::Branch(name.clone())).grant > overruled;
         // A branch forgets its oldest builds.
         let has_outgrown = |own: &Branch| {
             let has = |build: &Name| own.has(build, u64::MAX);

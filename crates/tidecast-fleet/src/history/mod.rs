@@ -1,5 +1,6 @@
 //! The fleet's history: one chain of sealed entries, and the state that it leads to. Nothing here does I/O.
 
+mod adoption;
 pub mod backlog;
 mod builds;
 pub mod chain;

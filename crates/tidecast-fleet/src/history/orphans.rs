@@ -14,8 +14,9 @@ use tidecast_wire::ids::Name;
 
 use super::chain::Chain;
 use super::edit::Edit;
-use super::entry::{Appendix, Body, Place, Stamp, Verdict};
+use super::entry::{Appendix, Body, Place, Stamp, Verdict, next_id};
 use super::guard::Subject;
+use super::lost_moves::LostMoves;
 use super::state::State;
 use crate::format::Format;
 
@@ -23,12 +24,30 @@ use crate::format::Format;
 const RESTRICTION: u64 = 1;
 const PUBLISH: u64 = 1 << 32;
 
+struct LostVerdict {
+    slot: u64,
+    id: u64,
+    verdict: Verdict,
+    origin: Origin,
+}
+
+/// Where a change was first made, and the time of day then. One that has returned is no newer for that.
+#[derive(Clone, Copy, PartialEq)]
+enum Origin {
+    /// In its own entry, as far as that tells.
+    Here(Option<u64>),
+    /// In an entry that lost its slot.
+    Elsewhere(u64),
+    /// In an entry that the winner has, so the winner also knows what came after it.
+    Winner,
+}
+
 impl Chain {
     /// The publishes and restrictions that follow the `fork` with the `winner`, but for what later ones have undone.
     ///
     /// The publishes come first, since a restriction of the same title would overtake them.
     pub(crate) fn orphans(&self, fork: Place, winner: &Self) -> Vec<(Stamp, Edit)> {
-        let (mut publishes, mut restrictions) = (Vec::new(), Vec::new());
+        let (mut publishes, mut restrictions) = (Vec::new(), Vec::<(Stamp, Edit)>::new());
         // An archive may be seeded from the older of two histories, which must then undo no change of the newer.
         // Where their order is in doubt, a ban counts as the later change, and a publish as the earlier.
         let (own, theirs) = (self.starts_after(fork), winner.starts_after(fork));
@@ -39,23 +58,43 @@ impl Chain {
             theirs.iter().find(|it| is_later(it.1)).map_or(winner.head(), |it| it.0)
         };
         let before_bans = last_before(own.last(), false);
-        let verdicts = self.whole_verdicts_after(fork);
-        let own_times = own_times(verdicts.iter().map(|it| &it.2));
-        let times = self.times_after(fork);
-        for (slot, id, verdict) in verdicts {
-            let began = times.get(&slot).copied();
+        let lost = self.lost_verdicts(fork, winner.state());
+        let own_times = own_times(lost.iter().map(|it| &it.verdict));
+        let mut moves = LostMoves::new(self, winner, fork);
+        for LostVerdict { slot, id, verdict, origin } in lost {
+            let (mut began, mut seen) = match origin {
+                Origin::Here(time) => (time, before_bans),
+                Origin::Elsewhere(time) => (Some(time), fork),
+                Origin::Winner => (None, fork),
+            };
+            let mut restriction = verdict.restriction();
+            match &mut restriction {
+                Some(Edit::SetBranch { name, branch, now, .. }) => {
+                    let is_made = matches!(verdict, Verdict::Made(_));
+                    let overruled =
+                        is_made.then(|| moves.note(name, branch, *now, began)).flatten();
+                    seen = seen.max(overruled.unwrap_or_default());
+                    let winner = (winner.state(), overruled.unwrap_or(fork).slot);
+                    *branch = self.state().branch_for(winner, name, (branch.is_none(), *now));
+                }
+                Some(Edit::SetNetwork(_) | Edit::ChangeNetwork(_)) if origin != Origin::Winner => {
+                    // A map grants too, so it yields to any that a later command has set since the fork.
+                    seen = fork;
+                    // A map may be large, and set again every night. So only the last returns, in place of them all.
+                    let is_map = |(_, it): &mut (Stamp, Edit)| matches!(it, Edit::SetNetwork(_));
+                    for (earlier, _) in restrictions.extract_if(.., is_map) {
+                        if matches!(origin, Origin::Elsewhere(_)) {
+                            began = began.max(earlier.began);
+                        }
+                    }
+                }
+                _ => {}
+            }
             let stamped =
                 |seen, added| move |edit| (Stamp { seen, id: id.wrapping_add(added), began }, edit);
-            let restriction = verdict
-                .restriction()
-                .and_then(|it| self.state().still_restricted(it, (winner.state(), fork.slot)));
-            // A map grants too, so it yields to any that a later command has set since the fork.
-            let seen =
-                if matches!(restriction, Some(Edit::SetNetwork(_))) { fork } else { before_bans };
-            if matches!(restriction, Some(Edit::SetNetwork(_))) {
-                // A map may be large, and set again every night.
-                restrictions.retain(|(_, earlier)| !matches!(earlier, Edit::SetNetwork(_)));
-            }
+            let restriction = restriction
+                .filter(|_| origin != Origin::Winner)
+                .and_then(|it| self.state().still_restricted(it, winner.state()));
             restrictions.extend(restriction.map(stamped(seen, RESTRICTION)));
             // One that was only reinstated is older than its group.
             let group =
@@ -95,8 +134,8 @@ impl Chain {
     }
 
     /// An entry stores a repeated ban as a bit. Its first list gets back the names of those that nothing has touched since.
-    fn whole_verdicts_after(&self, fork: Place) -> Vec<(u64, u64, Verdict)> {
-        let State { catalogue, guard, .. } = self.state();
+    fn lost_verdicts(&self, fork: Place, winner: &State) -> Vec<LostVerdict> {
+        let State { catalogue, guard, format, missed_embargoes, .. } = self.state();
         let revoked_by_slot = LazyCell::new(|| {
             let mut by_slot = BTreeMap::<_, Vec<_>>::new();
             for console in &catalogue.revoked {
@@ -105,10 +144,22 @@ impl Chain {
             }
             by_slot
         });
+        let was_made = |id: u64| {
+            let first = |added| Stamp { id: id.wrapping_sub(added), ..Stamp::default() };
+            winner.has_made(first(RESTRICTION)) || winner.has_made(first(PUBLISH))
+        };
+        let was_put_off = |name: &Name| {
+            let missed = missed_embargoes.get(name.owner().as_ref().unwrap_or(name));
+            missed.is_some_and(|(slot, _)| *slot > fork.slot)
+        };
+        // Orphans are stored, and 0.6 could read none that had a time.
+        let storable = |time: Option<u64>| time.filter(|_| *format >= Format::V0_7);
         let mut all = Vec::new();
         for (place, (body, appendix)) in self.opened(fork.slot + 1..=self.head().slot) {
             let Body::Verdicts(verdicts) = body else { continue };
             let mut repeated = appendix.repeats.and_then(|_| revoked_by_slot.get(&place.slot));
+            let here = Origin::Here(storable(appendix.made_at));
+            let mut sequel = None;
             for (id, mut verdict) in verdicts {
                 if let Verdict::Made(Edit::Revoke(named)) = &mut verdict
                     && let Some(repeated) = repeated.take()
@@ -117,19 +168,21 @@ impl Chain {
                     named.sort();
                     named.dedup();
                 }
-                all.push((place.slot, id, verdict));
+                let origin = match (&verdict, sequel) {
+                    // Its release time may be from a command that was refused here.
+                    (Verdict::Reinstated(Edit::Publish(name, _)), _) if was_put_off(name) => here,
+                    (Verdict::Reinstated(_), _) if was_made(id) => Origin::Winner,
+                    (Verdict::Reinstated(_), _) => storable(appendix.first_made.get(&id).copied())
+                        .map_or(here, Origin::Elsewhere),
+                    // A rollback that goes with a returning edit is as old as that.
+                    (_, Some((next, origin))) if next == id => origin,
+                    _ => here,
+                };
+                sequel = Some((next_id(id), origin));
+                all.push(LostVerdict { slot: place.slot, id, verdict, origin });
             }
         }
         all
-    }
-
-    /// The times of day of the entries after a place. Orphans are stored, and 0.6 could read none that had one.
-    fn times_after(&self, fork: Place) -> BTreeMap<u64, u64> {
-        if self.state().format < Format::V0_7 {
-            return BTreeMap::new();
-        }
-        let entries = self.opened(fork.slot + 1..=self.head().slot);
-        entries.filter_map(|(place, (_, appendix))| Some((place.slot, appendix.made_at?))).collect()
     }
 
     /// For each `Start` after a place, the place before it, and its time of day.
@@ -184,7 +237,7 @@ impl State {
         Some(Edit::Publish(name, Title { release_at, ..Title::clone(title) }))
     }
 
-    fn still_restricted(&self, mut restriction: Edit, winner: (&Self, u64)) -> Option<Edit> {
+    fn still_restricted(&self, mut restriction: Edit, winner: &Self) -> Option<Edit> {
         let catalogue = &self.catalogue;
         let cap = |name: &_, at: &mut u64| {
             *at = catalogue.titles.get(name).and_then(|it| it.release_at).unwrap_or(*at).min(*at);
@@ -197,19 +250,16 @@ impl State {
             // A key is narrowed by removing it and adding it again, and the addition does not return.
             Edit::RemoveTokenKey(key) => {
                 let [own, theirs] =
-                    [self, winner.0].map(|it| it.catalogue.token_keys.as_ref()?.get(key));
+                    [self, winner].map(|it| it.catalogue.token_keys.as_ref()?.get(key));
                 is_undone = own.is_some() && (theirs.is_none() || theirs == own);
             }
             Edit::Revoke(consoles) => consoles.retain(|it| catalogue.revoked.contains(it)),
             Edit::Reschedule(name, at) => cap(name, at),
-            Edit::SetNetwork(map) => is_undone = catalogue.network.as_ref() != Some(map),
-            // The winner may lack its base, so the whole map returns.
-            Edit::ChangeNetwork(change) => {
-                let map = catalogue.network.clone().filter(|it| it.hash() == change.result);
-                return map.map(Edit::SetNetwork);
+            // The winner may lack a change's base, so the whole map returns.
+            Edit::SetNetwork(_) | Edit::ChangeNetwork(_) => {
+                return catalogue.network.clone().map(Edit::SetNetwork);
             }
-            Edit::SetBranch { name, branch, now, releases } => {
-                *branch = self.branch_for(winner, name, (branch.is_none(), *now));
+            Edit::SetBranch { releases, .. } => {
                 releases.iter_mut().for_each(|(title, at)| cap(title, at));
             }
             _ => {}

@@ -127,6 +127,7 @@ impl Node {
                 let rest = request.intent.rest.take();
                 // What was in force once must not be lost for want of room.
                 let is_orphan = request.is_orphan || request.is_lost_publish;
+                appendix.first_made.extend(began.time.filter(|_| is_orphan).map(|time| (id, time)));
                 let decided = (self.verdicts(&state, request, (seen, &served), host))
                     .and_then(|decided| self.check_format(decided, host.now()))
                     .and_then(|decided| {
@@ -142,7 +143,7 @@ impl Node {
                     })
                     .inspect(|_| appendix.indexes.extend(indexes))
                     .inspect(|_| appendix.lists.extend(rest))
-                    .unwrap_or_else(|rejection| vec![self.refusal(rejection)]);
+                    .unwrap_or_else(|rejection| vec![Verdict::refusal(rejection, self.format())]);
                 if !undoes_no_ban && matches!(decided.first(), Some(Verdict::Made(_))) {
                     appendix.granted = Some(state.note_grant(state.head.slot + 1, began));
                 }
@@ -168,13 +169,6 @@ impl Node {
             return Err(Rejection::InWords(self.old_format(needed, now).to_string()));
         }
         Ok(verdicts)
-    }
-
-    fn refusal(&self, rejection: Rejection) -> Verdict {
-        if rejection.format() > self.format() {
-            return Verdict::Refused(Rejection::InWords(rejection.to_string()));
-        }
-        Verdict::Refused(rejection)
     }
 
     fn verdicts(

@@ -16,19 +16,45 @@ const NOW: u64 = 100;
 const SOON: u64 = 200;
 const LATER: u64 = 300;
 
+/// A chain, and the time of day that its next entries have.
 #[derive(Clone)]
-struct History(Chain);
+struct History(Chain, Option<u64>);
 
 impl History {
     fn new() -> Self {
         let mut history =
-            Self(Chain::begin(&ArchiveKey::new([1; 32]), Genesis::default(), [0; 12]));
+            Self(Chain::begin(&ArchiveKey::new([1; 32]), Genesis::default(), [0; 12]), None);
         history.publish("old", false).set("live", "old", 0);
         history
     }
 
+    fn at(&mut self, time: u64) -> &mut Self {
+        self.1 = Some(time);
+        self
+    }
+
+    /// A cold start, as after a restore.
+    fn start_at(&mut self, time: u64) -> &mut Self {
+        let appendix = Appendix { made_at: Some(time), ..Appendix::default() };
+        self.0.push(self.0.seal_with(Body::Start(Default::default()), appendix, [0; 12])).unwrap();
+        self.at(time + 1)
+    }
+
+    fn adopt(&mut self, loser: &Self) -> &mut Self {
+        assert_eq!(self.0.adopt_orphans_of(&loser.0, NOW), [].into());
+        self
+    }
+
+    fn next_id(&self) -> u64 {
+        next_id(
+            u64::from_le_bytes(*self.0.head().hash.first_chunk().unwrap()) ^ self.1.unwrap_or(0),
+        )
+    }
+
     fn store(&mut self, verdicts: impl IntoIterator<Item = Verdict>, appendix: Appendix) {
-        let ids = std::iter::successors(Some(0), |id| Some(next_id(*id)));
+        let ids = std::iter::successors(Some(self.next_id()), |id| Some(next_id(*id)));
+        let granted = self.1.map(|time| Since { slot: self.0.head().slot, time: Some(time) });
+        let appendix = Appendix { made_at: self.1, granted, ..appendix };
         let body = Body::Verdicts(ids.zip(verdicts).collect());
         self.0.push(self.0.seal_with(body, appendix, [0; 12])).unwrap();
     }
@@ -36,7 +62,7 @@ impl History {
     fn ask(&mut self, edit: Edit, hold: bool) -> &mut Self {
         let (state, mut appendix) = (self.0.state(), Appendix::default());
         let intent = Intent { time: Some((NOW, NOW)), hold, ..Intent::default() };
-        appendix.missed.extend(edit.embargo().map(|until| (0, until)));
+        appendix.missed.extend(edit.embargo().map(|until| (self.next_id(), until)));
         match state.judge((edit, &intent), state.head.slot, &state.catalogue) {
             Ok(edits) => self.store(edits.into_iter().map(Verdict::Made), appendix),
             Err(rejection) => self.store([Verdict::Refused(rejection)], appendix),
@@ -427,6 +453,68 @@ fn a_title_whose_groups_are_taken_returns_on_others_or_else_withdrawn() {
         assert_eq!((lost.first_group, lost.withdrawn), (group.map(Into::into), withdrawn));
         assert_eq!((lost.is_reserved(), lost.layout.object()), (withdrawn, ObjectId([1; 32])));
     }
+}
+
+#[test]
+fn a_rollback_or_a_removal_overrules_an_older_move_but_a_move_forward_does_not() {
+    let older: Changes = |it| it.at(1).set("live", "fix", 0);
+    let cases: [(Changes, _); 5] = [
+        (|it| it.start_at(5).set("live", "fix", 0).set("live", "bad", 0), Some("old bad")),
+        (|it| it.start_at(5).set("live", "old", 0), Some("old")),
+        (|it| it.at(5).set("live", "old", 0), Some("old")),
+        (|it| it.start_at(5).remove("live"), None),
+        (|it| it.start_at(5).publish("new", true).set("live", "new", 0), Some("old bad fix")),
+    ];
+    for (nth, (lost, expected)) in cases.into_iter().enumerate() {
+        assert_eq!(launched().live_after(lost, older).as_deref(), expected, "{nth}");
+        let newer = launched().live_after(lost, |it| it.at(9).set("live", "fix", 0));
+        assert_eq!(newer.as_deref(), Some("old bad fix"), "{nth}");
+    }
+}
+
+fn console() -> Vec<ConsoleId> {
+    vec!["player".parse().unwrap()]
+}
+
+fn ban_all(history: &mut History) -> &mut History {
+    history.ask(Edit::Revoke(console()), false).ask(Edit::Withdraw(name("fix")), false);
+    history.ask(map(&[]), false).set("live", "old", 0).publish("new", true)
+}
+
+#[test]
+fn a_ban_that_returns_twice_is_no_newer_for_that() {
+    let mut backup = launched();
+    backup.ask(map(&[None]), false);
+    let mut banned = backup.clone();
+    ban_all(banned.at(1));
+    // The second has no entry with the bans, so only their times tell.
+    for mut winner in [banned.clone(), backup.clone()] {
+        winner.at(2).ask(Edit::Unrevoke(console()), false).publish("fix", true);
+        winner.ask(map(&[None; 2]), false).publish("new", true).set("live", "bad", 0);
+        winner.set("live", "new", 0);
+        let (mut restored, before) = (backup.clone(), winner.0.state().catalogue.clone());
+        restored.start_at(5).adopt(&banned);
+        assert_eq!(restored.0.state().catalogue.revoked.len(), 1);
+        assert_eq!(winner.adopt(&restored).0.state().catalogue, before);
+        // One that has undone none of them gets them all.
+        let bans = backup.clone().adopt(&restored).0.clone();
+        assert_eq!(banned.0.bans_lost_to(&bans, NOW), [].into());
+    }
+}
+
+#[test]
+fn a_copys_orphans_are_adopted_once_and_with_the_same_bytes_each_time() {
+    let (mut lost, mut winner) = (launched(), launched());
+    ban_all(lost.at(1));
+    winner.start_at(5).publish("later", false);
+    let head = winner.clone().adopt(&lost).0.head();
+    assert_eq!(winner.adopt(&lost).adopt(&lost).0.head(), head);
+    let catalogue = &winner.0.state().catalogue;
+    assert!(
+        catalogue.titles.contains_key(&name("new")) && catalogue.titles[&name("fix")].withdrawn
+    );
+    assert_eq!(catalogue.branches[&name("live")].current(NOW), Some(&name("old")));
+    assert_eq!(catalogue.revoked.len(), 1);
 }
 
 /// A known issue.
