@@ -18,7 +18,7 @@ use tidecast_wire::ids::EdgeId;
 use crate::studio_names::StudioNames;
 use crate::{FleetOption, note, plain_name, print_json, print_table, say};
 
-const UNINFORMED: &str = "neither most edges nor the archive answer this folder, so a new certificate \
+const UNINFORMED: &str = "neither a running fleet nor the archive answers this folder, so a new certificate \
     may be revoked already";
 
 #[derive(Subcommand)]
@@ -57,7 +57,7 @@ pub struct Renew {
     holders: Vec<Role>,
     #[command(flatten)]
     life: Life,
-    /// Renew edges even if neither most edges nor the archive can tell this folder what is revoked
+    /// Renew edges even if neither a running fleet nor the archive can tell this folder what is revoked
     #[arg(long)]
     force: bool,
 }
@@ -122,7 +122,7 @@ struct Listed {
 enum State {
     /// An edge shows it or may still do so, or no good one of the same admin is known to be newer.
     Current,
-    /// Its edge shows another, which is not known to be newer.
+    /// Its edge shows another, which is not known to be newer and good.
     NotInstalled,
     /// It is the newest of an edge that has left.
     Left,
@@ -136,9 +136,7 @@ impl Certificates {
         match self {
             Self::List { fleet, json } => list(&fleet.client()?.informed_folder(), json),
             Self::Renew(renew) => renew.run(),
-            Self::IssueAdmin(issue) => issue.run(Role::Admin, |fleet, holder, life| {
-                Ok(fleet.issue_admin(holder, &issue.dir, life)?)
-            }),
+            Self::IssueAdmin(issue) => issue.run(),
             Self::IssueStudio(issue) => issue.run(),
             Self::Revoke(revoke) => revoke.run(),
         }
@@ -187,7 +185,9 @@ fn survey(fleet: &FleetDir) -> Result<Vec<Listed>> {
             _ if revoked.contains(certificate) => State::Revoked,
             _ if !is_good(&certificate) => State::Expired,
             (_, Some(shown)) if shown == certificate => State::Current,
-            (_, Some(shown)) if record.is_newer(shown, certificate) => State::Superseded,
+            (_, Some(shown)) if is_good(&shown) && record.is_newer(shown, certificate) => {
+                State::Superseded
+            }
             (_, Some(_)) => State::NotInstalled,
             (Some(id), None) if is_listed(fleet, id) => State::Current,
             _ if has_newer && *certificate != own => State::Superseded,
@@ -267,32 +267,41 @@ fn report_renewal(certificate: Option<Certificate>) -> Result<()> {
 impl IssueStudio {
     fn run(self) -> Result<()> {
         let IssueAdmin { name, dir, .. } = &self.issue;
-        self.issue.run(Role::Studio, |fleet, _, life| {
-            let names = StudioNames::of(fleet).context("can't tell which names are in use")?;
-            let studio = names.choose(name, dir, self.no_other_studio)?;
-            let issued = fleet.issue_studio(&studio, dir, life)?;
-            names.record(&studio).map(|()| issued)
+        self.issue.fleet.change_both(|fleet| {
+            self.issue.issue_from(fleet, Role::Studio, |fleet, _, life| {
+                let names = StudioNames::of(fleet).context("can't tell which names are in use")?;
+                let studio = names.choose(name, dir, self.no_other_studio)?;
+                let issued = fleet.issue_studio(&studio, dir, life)?;
+                names.record(&studio).map(|()| issued)
+            })
         })
     }
 }
 
 impl IssueAdmin {
+    fn run(&self) -> Result<()> {
+        let (mut fleet, _lock) = self.fleet.open_with_edges()?;
+        self.issue_from(&mut fleet, Role::Admin, |fleet, holder, life| {
+            Ok(fleet.issue_admin(holder, &self.dir, life)?)
+        })
+    }
+
     /// `issue` gets the folder, the holder and the certificate's life.
-    fn run(
+    fn issue_from(
         &self,
+        fleet: &mut FleetDir,
         role: Role,
         issue: impl FnOnce(&FleetDir, &str, Duration) -> Result<KeyAndCertificate>,
     ) -> Result<()> {
-        let ((mut fleet, _lock), holder) =
-            (self.fleet.open_with_edges()?, format!("{}-{}", role.name(), self.name));
-        admin::hear_archive(&mut fleet)
+        let holder = format!("{}-{}", role.name(), self.name);
+        admin::hear_archive(fleet)
             .with_context(|| format!("nothing was issued, as {UNINFORMED}"))?;
         ensure!(
             fleet.may_issue_into(&holder, &self.dir),
             "{} is neither empty nor the folder of {holder} in this fleet",
             self.dir.display()
         );
-        report_renewal(issue(&fleet, &holder, self.life.checked()?)?.certificate())
+        report_renewal(issue(fleet, &holder, self.life.checked()?)?.certificate())
     }
 }
 

@@ -2,7 +2,7 @@
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use clap::Args;
-use tidecast_edge::admin::{self, Client, Edge, Members, Step};
+use tidecast_edge::admin::{self, Client, Edge, Health, Members, Step};
 use tidecast_net::Network;
 use tidecast_trust::{EdgeConfig, EdgeSpec, FleetDir, Peer, Role};
 use tidecast_wire::ids::EdgeId;
@@ -99,6 +99,7 @@ impl ReplaceEdge {
         spec: &EdgeSpec,
         host: &Host<'_>,
     ) -> Result<()> {
+        self.check_is_off(fleet)?;
         self.old.take_out(fleet, Step::Stop, |fleet, client, old| {
             let serials = certificates::all_of(fleet, &Role::Edge(old).name())?;
             check_new(fleet, old, spec)?;
@@ -118,6 +119,22 @@ impl ReplaceEdge {
             // The old machine's disk may end up anywhere.
             certificates::revoke(fleet, &Client::new(fleet)?, &serials, &[old])
         })
+    }
+
+    /// What runs at that address may be the new machine, if the command is being run again.
+    fn check_is_off(&self, fleet: &FleetDir) -> Result<()> {
+        let id = EdgeId(self.old.edge);
+        let was_replaced = fleet.revocations()?.generation_of(&Role::Edge(id).name()) > 0;
+        if self.old.force && !was_replaced {
+            return Ok(());
+        }
+        let edge = Client::new(fleet)?.status().edges.into_iter().find(|edge| edge.id == id);
+        ensure!(
+            edge.and_then(|edge| edge.report).is_none_or(|it| it.health == Health::Draining),
+            "edge {id} is running at that address, so nothing was changed. If that is the new machine, the \
+             replacement has been made. If it is the old one, drain it first"
+        );
+        Ok(())
     }
 
     fn at_new_address(

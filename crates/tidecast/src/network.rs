@@ -114,7 +114,20 @@ fn set(fleet: &FleetOption, file: &Path, dry_run: bool) -> Result<()> {
         Ok((changes, map))
     };
     let (changes, map) = match dry_run {
-        true => compare(&fleet.client()?)?,
+        true => {
+            let client = fleet.client()?;
+            let (new, map) = compare(&client)?;
+            if new.is_empty() {
+                let waiting = changes(&*client.network()?, &map);
+                if !waiting.is_empty() {
+                    let waiting = waiting.join("\n");
+                    return Ok(say!(
+                        "The fleet has this map, but these changes wait for the archive:\n{waiting}"
+                    )?);
+                }
+            }
+            (new, map)
+        }
         false => fleet.change(|client| {
             let (changes, map) = compare(client)?;
             // Even the same map must be confirmed, and must defeat a command that is delayed.

@@ -60,6 +60,7 @@ impl Consoles {
         if !self.literal {
             check_platforms(client, consoles).context("Nothing was revoked")?;
         }
+        let consoles = &with_trimmed_subjects(client, consoles.to_vec())?;
         warn_of_parts(consoles);
         let unsure =
             "the fleet did not confirm it. Some may be revoked, and it is safe to run this again";
@@ -81,8 +82,10 @@ impl Consoles {
     }
 
     pub fn unrevoke(self) -> Result<()> {
-        let named = self.named()?;
-        let count = self.fleet.change(|client| let_in(client, named))?;
+        let named = Vec::from_iter(self.named()?);
+        let count = self.fleet.change(|client| {
+            let_in(client, BTreeSet::from_iter(with_trimmed_subjects(client, named)?))
+        })?;
         Ok(say!("Let {} back in", counted(count as u64, "console"))?)
     }
 
@@ -138,6 +141,29 @@ fn warn_of_parts(consoles: &[ConsoleId]) {
             "The list goes in {parts} parts. If this is interrupted, only some are done: run it again"
         );
     }
+}
+
+/// Edges trim a token's subject before they put its platform in front, so `red/ bob` is known to them as `red/bob`.
+/// Both spellings count, since a key with no platform may sign the first as a subject.
+fn with_trimmed_subjects(client: &Client, mut consoles: Vec<ConsoleId>) -> Result<Vec<ConsoleId>> {
+    let mut trimmed = Vec::from_iter(consoles.iter().filter_map(|id| {
+        let (platform, subject) = id.as_str().split_once('/').filter(|it| it.1.starts_with(' '))?;
+        Some((platform.to_owned(), console_id(&format!("{platform}/{}", subject.trim())).ok()?))
+    }));
+    if trimmed.is_empty() {
+        return Ok(consoles);
+    }
+    let keys = client.token_keys_patiently()?;
+    if keys.values().any(|key| key.platform.is_none()) {
+        // Then a slash means nothing, unless it follows a platform.
+        let platforms = keys.values().filter_map(|key| Some(key.platform.as_ref()?.to_string()));
+        let platforms = BTreeSet::from_iter(platforms);
+        trimmed.retain(|(platform, _)| platforms.contains(platform));
+    }
+    consoles.extend(trimmed.into_iter().map(|(_, console)| console));
+    consoles.sort();
+    consoles.dedup();
+    Ok(consoles)
 }
 
 /// A platform lists its players by their bare subjects, and revoking those locks none of them out.

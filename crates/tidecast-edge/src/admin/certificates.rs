@@ -87,12 +87,13 @@ pub(super) fn heard(fleet: &FleetDir, reports: &[&Report]) -> Heard {
         revoked.merge(&heard);
     }
     let named = reports.iter().flat_map(|it| it.edge.admins.iter().chain(&it.edge.certificate));
+    let caught_up = reports.iter().filter(|it| it.edge.fleet.caught_up);
     Heard {
         revoked,
         certificates: named.cloned().collect(),
         time: None,
-        // An edge that is shut out or cut off may never have heard of the last revocation.
-        is_answered: reports.len() >= majority(fleet.edges().len())
+        // An edge that is shut out, cut off or restored may never have heard of the last revocation.
+        is_answered: caught_up.count() >= majority(fleet.edges().len())
             || reports.iter().any(|it| it.edge.fleet.current),
     }
 }
