@@ -518,4 +518,7 @@ pub struct BuildIndex {
     pub parts: BTreeSet<Name>,
     /// Whether a build that is new or withdrawn is to wait for a branch.
     pub hold: bool,
+    /// Whether the fleet is to refuse it if the build has been withdrawn.
+    #[serde(default)]
+    pub keeps_withdrawal: bool,
 }

@@ -30,6 +30,22 @@ impl Builds<'_> {
         }
     }
 
+    /// Refuses the index or the preview of a withdrawn build, if the command is to leave that as it is.
+    pub fn check_withdrawal(&self, name: &Name, intent: &Intent) -> Result<(), Rejection> {
+        let build = name.owner().unwrap_or_else(|| name.clone());
+        let is_withdrawn = match self.committed.titles.get(&build) {
+            Some(index) => index.withdrawn,
+            // Only a withdrawal can edit a name that has no title.
+            None => self.state.guard.last(&Subject::Title(build.clone())).any > 0,
+        };
+        match is_withdrawn && intent.keeps_withdrawal {
+            true => Err(Rejection::InWords(format!(
+                "the fleet has withdrawn {build}. --restore brings it back"
+            ))),
+            false => Ok(()),
+        }
+    }
+
     /// Whichever is listed first, its preview or its index, settles whether a build is a preload.
     pub fn check_preload(&self, name: &Name, intent: &Intent) -> Result<(), Rejection> {
         let listed = |name: &Name| self.committed.titles.get(name).filter(|it| !it.is_reserved());

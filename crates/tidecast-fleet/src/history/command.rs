@@ -26,6 +26,9 @@ pub struct Intent {
     pub time: Option<(u64, u64)>,
     /// Whether a build that is new or withdrawn is to wait for a branch.
     pub hold: bool,
+    /// Whether a build that has been withdrawn is to be refused, as it is to an import with no `--restore`.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub keeps_withdrawal: bool,
     /// Whether a publish states a release time, and does not merely keep the one that it finds.
     pub states_time: bool,
     /// The parts that the index which is being published names.

@@ -66,7 +66,16 @@ impl Intent {
     /// The first format whose leaders all act on it. An earlier leader would skip what it does not know.
     fn format(&self) -> Format {
         // A leader that skips `states_time` only leaves an alarm standing, which is no reason to refuse a publish.
-        let Self { time: _, hold: _, states_time: _, parts: _, indexes: _, rest: _ } = self;
+        // One that skips `keeps_withdrawal` leaves it to the command, which refuses all that the titles show.
+        let Self {
+            time: _,
+            hold: _,
+            keeps_withdrawal: _,
+            states_time: _,
+            parts: _,
+            indexes: _,
+            rest: _,
+        } = self;
         Format::V0_6
     }
 }

@@ -25,6 +25,7 @@ impl State {
         let is_newer = |it: &Subject| self.guard.last(it).any > seen;
         let edit = match edit {
             Edit::Publish(name, title) => {
+                builds.check_withdrawal(&name, intent)?;
                 builds.check_preload(&name, intent)?;
                 let title = self.listing(name.clone(), title)?;
                 let title = match name.owner() {

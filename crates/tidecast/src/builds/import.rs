@@ -63,7 +63,8 @@ impl Import {
             let is_preload = bundle.is_preload();
             let searched =
                 self.search(client, &bundle).with_context(|| format!("can't import {name}"))?;
-            let uploader = Uploader { client, name, options, holds, is_preload, searched };
+            let uploader =
+                Uploader { client, name, options, holds, keeps_withdrawal, is_preload, searched };
             let spool =
                 Spool::new(&std::env::temp_dir()).context("can't make a temporary folder")?;
             let titles = (&bundle.parts()[..], index, &index.preview());
@@ -88,6 +89,7 @@ impl Import {
 }
 
 impl Standing {
+    /// This saves an upload that the leader would refuse, and stands in for a leader of 0.7.
     fn of(client: &Client, name: &Name) -> Result<Self> {
         let titles = client.committed_titles(Some(name))?;
         Ok(match titles.iter().find(|title| title.name == *name) {

@@ -184,8 +184,15 @@ impl Publisher<'_> {
         check()?;
         let Self { client, name, options, .. } = *self;
         let holds = (choices.hold || choices.preload) && options.release_at.is_none();
-        let uploader =
-            Uploader { client, name, options, holds, is_preload: choices.preload, searched };
+        let uploader = Uploader {
+            client,
+            name,
+            options,
+            holds,
+            keeps_withdrawal: false,
+            is_preload: choices.preload,
+            searched,
+        };
         let upload = || -> Result<_> {
             let outcome =
                 uploader.upload((release.parts(), &index, &preview), basis, spool.path(), check);

@@ -21,6 +21,8 @@ pub(super) struct Uploader<'a> {
     pub options: PublishOptions,
     /// Whether the build waits for a branch.
     pub holds: bool,
+    /// Whether the fleet is to refuse a build that it has withdrawn.
+    pub keeps_withdrawal: bool,
     pub is_preload: bool,
     pub searched: Searched,
 }
@@ -44,7 +46,7 @@ impl Uploader<'_> {
         {
             return Err(admin::Error::NameTaken { name, object }.into());
         }
-        let hold = self.holds;
+        let (hold, keeps_withdrawal) = (self.holds, self.keeps_withdrawal);
         let release_at = self.options.release_at.or((hold && old.is_none()).then_some(HELD));
         let named = [&index.full].into_iter().chain(index.patches.iter().map(|patch| &patch.part));
         let preview = self.name.preview().filter(|_| self.is_preload);
@@ -87,7 +89,8 @@ impl Uploader<'_> {
         let put_index = |index: &Index, name: &Name, release_at| -> Result<_> {
             let (path, bytes) = (spool.join("index"), index.encode());
             fs::write(&path, &bytes)?;
-            let index = BuildIndex { bytes: bytes.into(), parts: named.clone(), hold };
+            let index =
+                BuildIndex { bytes: bytes.into(), parts: named.clone(), hold, keeps_withdrawal };
             Ok(self.client.publish_index((&path, index), name.clone(), release_at))
         };
         // The preview comes first, since it is what keeps the index from relays.

@@ -274,7 +274,7 @@ impl Server {
 }
 
 fn intent_of(
-    BuildIndex { bytes, mut parts, hold }: BuildIndex,
+    BuildIndex { bytes, mut parts, hold, keeps_withdrawal }: BuildIndex,
     layout: Layout,
     caller: &Certificate,
 ) -> Answer<Intent> {
@@ -283,5 +283,11 @@ fn intent_of(
     }
     // A refusal that named another's build would show that it exists.
     parts.retain(|part| part.as_str().starts_with(&caller.prefix()));
-    Ok(Intent { hold, parts: Some(parts), indexes: vec![bytes], ..Intent::default() })
+    Ok(Intent {
+        hold,
+        keeps_withdrawal,
+        parts: Some(parts),
+        indexes: vec![bytes],
+        ..Intent::default()
+    })
 }

@@ -314,3 +314,25 @@ fn of_a_preload_and_a_plain_publish_that_race_for_a_name_the_later_is_refused() 
     let late = fleet.ask(listing(name("new"), None), plain);
     assert!(matches!(late, Err(Rejection::Overtaken(_))), "{late:?}");
 }
+
+#[test]
+fn an_import_is_refused_a_withdrawn_build_even_if_that_never_had_an_index() {
+    let mut fleet = Fleet::new();
+    let import = Intent { keeps_withdrawal: true, ..Intent::default() };
+    for build in ["stopped", "other"] {
+        fleet.edit(listing(part(build, 1), None));
+    }
+    for build in ["old", "stopped"] {
+        fleet.edit(Edit::Withdraw(name(build)));
+        // As a later build's patch back does, this leaves no withdrawn part to go by.
+        fleet.edit(listing(part(build, 1), None));
+        for title in [name(build), part(build, 0)] {
+            let refusal = fleet.ask(listing(title, None), import.clone()).unwrap_err();
+            assert!(refusal.to_string().contains("--restore"), "{refusal}");
+        }
+        assert_eq!(fleet.out(build, SOON), 0);
+        fleet.edit(listing(name(build), None));
+        fleet.ask(listing(name(build), None), import.clone()).unwrap();
+    }
+    fleet.ask(listing(name("other"), None), import).unwrap();
+}
