@@ -3,16 +3,20 @@
 //! Each is a small file whose name is a hash of the fleet, the player and the game. So installs need no lock.
 
 use std::fs;
-use std::io::{self, ErrorKind};
+use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
+use rustix::fs::{Access, access};
 use tidecast_console::{Fallback, Name, Refusal, private_scratch_folder};
 use tidecast_wire::mirror::NameMark;
 
 use super::names::{Alias, Names};
 use crate::update::is_withheld;
+
+/// How the name of each refusal's file begins.
+const REFUSAL: &str = "refusal-";
 
 /// One player's refusals by one fleet.
 pub struct Refusals {
@@ -51,13 +55,19 @@ impl Refusals {
     /// Any that stands for what an install wants, or for a `related` branch. If none could have been stored, that
     /// counts as one.
     pub fn find(&self, names: &Names, related: &[Alias]) -> Option<Standing> {
-        if self.folder_to_store_in().is_err() {
+        if self.writable_folders().next().is_none() {
             return Some(Standing { reason: Refusal::Unknown, age: Duration::ZERO });
         }
         // A refused beta does not bar a branch that the player owns.
         let is_owned = self.titles.iter().any(|title| title == names.asked.whole());
-        let holds = |it: &Standing| !is_owned || it.reason != Refusal::NotEntitled;
-        self.folders().iter().find_map(|folder| {
+        let folders = self.folders();
+        let marks = folders.iter().filter_map(|folder| self.served_path(folder, names));
+        let served_ago = marks.map(|path| age_of(&path)).min().unwrap_or(Duration::MAX);
+        // That branch may have had another build when it was refused.
+        let is_outweighed = |it: &Standing| served_ago < it.age;
+        let holds =
+            |it: &Standing| !is_outweighed(it) && (!is_owned || it.reason != Refusal::NotEntitled);
+        folders.iter().find_map(|folder| {
             let under = |it: &Alias| {
                 read(&self.path(folder, Some(it.mark)))
                     .filter(|found| it.reach.covers(found.reason))
@@ -71,18 +81,35 @@ impl Refusals {
     /// A refusal of a title is kept for that game, and any other for all games.
     pub fn store(&self, names: &Names, reason: Refusal) {
         match is_withheld(reason) {
-            true => self.write(names.refused_by(reason).into_iter().map(Some), reason),
-            false => self.write([None], reason),
+            true => {
+                self.write(&Vec::from_iter(names.refused_by(reason).into_iter().map(Some)), reason)
+            }
+            false => self.write(&[None], reason),
         }
     }
 
     /// The same for another build than the wanted one.
     pub fn store_withdrawal(&self, build: &Name) {
-        self.write([Some(NameMark::of(build))], Refusal::Withdrawn);
+        self.write(&[Some(NameMark::of(build))], Refusal::Withdrawn);
     }
 
     /// An edge has served the game.
     pub fn lift(&self, names: &Names) {
+        self.remove(names);
+        self.note_served(names);
+    }
+
+    /// A player who has no other refusals needs no such note, and most have none.
+    fn note_served(&self, names: &Names) {
+        let mut files = self.folders().into_iter().flat_map(fs::read_dir).flatten().flatten();
+        if files.any(|it| it.file_name().to_string_lossy().starts_with(REFUSAL))
+            && let Some(path) = self.writable_folders().find_map(|it| self.served_path(&it, names))
+        {
+            let _only_leaves_a_bar = fs::write(path, [0]);
+        }
+    }
+
+    fn remove(&self, names: &Names) {
         for folder in self.folders() {
             let covered = names.own().into_iter().filter_map(|Alias { mark, reach }| {
                 let path = self.path(&folder, Some(mark));
@@ -99,27 +126,27 @@ impl Refusals {
         }
     }
 
-    fn write(&self, names: impl IntoIterator<Item = Option<NameMark>>, reason: Refusal) {
+    fn write(&self, names: &[Option<NameMark>], reason: Refusal) {
         let bytes = minicbor::to_vec(reason).expect("a vector takes any value");
         // That of a full fleet soon ends, so it must not take the place of a ban.
         let may_replace = |old: Standing| reason != Refusal::Overloaded || old.reason == reason;
-        let stored = self.folder_to_store_in().and_then(|folder| {
-            let paths = names.into_iter().map(|name| self.path(&folder, name));
+        let is_stored = self.writable_folders().any(|folder| {
+            let paths = names.iter().map(|name| self.path(&folder, *name));
             let mut paths = paths.filter(|path| read(path).is_none_or(may_replace));
-            paths.try_for_each(|path| fs::write(path, &bytes))
+            paths.all(|path| fs::write(path, &bytes).is_ok())
         });
-        if let Err(error) = stored {
-            tracing::warn!(%error, "can't keep a refusal for the next run");
+        if !is_stored {
+            tracing::warn!("can't keep a refusal for the next run");
         }
     }
 
-    /// Another user can take the name of the scratch folder, but not that of one in the home folder.
-    fn folder_to_store_in(&self) -> io::Result<PathBuf> {
-        let make = |folder: PathBuf| fs::create_dir_all(&folder).map(|()| folder);
-        match self.folder.clone() {
-            Some(named) => make(named),
-            None => private_scratch_folder().or_else(|error| make(state_folder().ok_or(error)?)),
-        }
+    /// Each is made only once it is needed. Another user can take the name of the scratch folder, but not that of
+    /// the one in the home folder.
+    fn writable_folders(&self) -> impl Iterator<Item = PathBuf> {
+        let is_writable = |folder: &PathBuf| {
+            fs::create_dir_all(folder).is_ok() && access(folder, Access::WRITE_OK).is_ok()
+        };
+        self.folders().into_iter().filter(is_writable)
     }
 
     /// All in which an earlier run may have stored one.
@@ -132,18 +159,32 @@ impl Refusals {
 
     /// `None` stands for all games.
     fn path(&self, folder: &Path, name: Option<NameMark>) -> PathBuf {
+        folder.join(format!("{REFUSAL}{}", self.key(name)))
+    }
+
+    /// Its time says when an edge last served the build. A preload's offer says too little of that.
+    fn served_path(&self, folder: &Path, names: &Names) -> Option<PathBuf> {
+        let build = names.build.as_ref().filter(|_| !names.asked.is_preview())?;
+        Some(folder.join(format!("served-{}", self.key(Some(NameMark::of(build))))))
+    }
+
+    fn key(&self, name: Option<NameMark>) -> String {
         let hash = self.hasher.clone().update(&name.map_or(0, |it| it.0).to_be_bytes()).finalize();
-        folder.join(format!("refusal-{:.32}", hash.to_hex().as_str()))
+        hash.to_hex()[..32].into()
     }
 }
 
 fn read(path: &Path) -> Option<Standing> {
     // A file that was cut short still stands for a refusal.
     let reason = minicbor::decode(&fs::read(path).ok()?).unwrap_or_default();
-    // If the clock has been set back since, its age is unknown.
-    let age = path.metadata().ok().and_then(|it| it.modified().ok()?.elapsed().ok());
-    let age = age.unwrap_or(Duration::MAX);
+    let age = age_of(path);
     (reason != Refusal::Overloaded || age < Fallback::FULL_BAR).then_some(Standing { reason, age })
+}
+
+/// A file that is missing, or from before the clock was set back, counts as very old.
+fn age_of(path: &Path) -> Duration {
+    let age = path.metadata().ok().and_then(|it| it.modified().ok()?.elapsed().ok());
+    age.unwrap_or(Duration::MAX)
 }
 
 /// As the XDG Base Directory Specification has it.

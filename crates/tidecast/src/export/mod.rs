@@ -77,8 +77,6 @@ impl Export {
             self.catalogue_path().display()
         );
         DirBuilder::new().recursive(true).mode(0o700).create(self.bundles()).with_context(cant)?;
-        let access = Access::of(&self.folder).with_context(cant)?;
-        [self.private(), self.bundles()].iter().try_for_each(|it| access.give_owner_at(it))?;
         let _lock = self.lock()?;
         if !self.exists() {
             self.save(&Catalogue::default())?;
