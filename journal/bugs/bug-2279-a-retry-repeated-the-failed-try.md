@@ -17,6 +17,6 @@
 | A server that widens ranges had one slice asked for without end | The bytes before the range no longer count as what is left of it. With only that, 400 kB took 70 s at 200 kbit/s, so the next request also asks for as much more as the server wasted |
 | A long hash list gave no event, and `get` timed out | Its bytes count as they come and outlast a pause, and the launcher hears `SlowLink`. We did not send progress, since applications take the first progress for what was on the disk |
 
-**What is left.** This is not yet a state machine that a seed can replay, and the scripts each have one fault.
+**What is left.** This is not yet a state machine that a seed can replay. `installs-outlast-a-mix-of-faults.py` draws eleven kinds of fault from a seed, also behind a caching nginx, and passed on six seeds. It passed on the one seed that we tried without these fixes too, so it only guards against new faults.
 
 **The tests** are those scripts, in the folders `mirror`, `specs` and `field` of `tests/regressions`.

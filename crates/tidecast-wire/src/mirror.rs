@@ -144,6 +144,13 @@ pub fn name_path(name: &Name) -> String {
     format!("{NAMES}/{}", file_name(name))
 }
 
+/// Where a preview's branch file is too, if its usual name does not begin with its owner's, as a guard may demand.
+/// Version 0.7 knows only the usual one.
+pub fn second_name_path(name: &Name) -> Option<String> {
+    let owner = file_name(&name.owner().filter(|_| name.is_preview())?);
+    (!file_name(name).starts_with(&owner)).then(|| format!("{NAMES}/{owner}~preview"))
+}
+
 /// Where a build's own marker is.
 pub fn build_marker_path(build: &Name) -> String {
     format!("{TITLES}/{}/{MARKER_PATH}", file_name(build))

@@ -259,20 +259,35 @@ impl Files {
     }
 
     async fn branch_file(&self, name: &Name, is_pinned: bool) -> Result<BranchFile, Failure> {
-        let outcome = self.repeat(|| self.branch_file_once(name, is_pinned)).await;
+        let mut path = mirror::name_path(name);
+        let mut outcome = self.repeat(|| self.branch_file_at(&path, name, is_pinned)).await;
+        if outcome.as_ref().is_err_and(|it| it.fault() == Some(MirrorFault::Denied))
+            && let Some(second) = mirror::second_name_path(name)
+        {
+            path = second;
+            outcome = match self.repeat(|| self.branch_file_at(&path, name, is_pinned)).await {
+                // An export of 0.7 has no such file.
+                Err(failure) if failure.may_be_absence() => outcome,
+                second => second,
+            };
+        }
         outcome.map_err(|failure| match failure.fault() {
             // A crowd that waits for a release must not reach the origin.
             Some(MirrorFault::Missing) => failure,
-            _ => self.doubting(&mirror::name_path(name), failure),
+            _ => self.doubting(&path, failure),
         })
     }
 
-    async fn branch_file_once(&self, name: &Name, is_pinned: bool) -> Result<BranchFile, Failure> {
+    async fn branch_file_at(
+        &self,
+        path: &str,
+        name: &Name,
+        is_pinned: bool,
+    ) -> Result<BranchFile, Failure> {
         // The URL may be renewed at any moment, so the one that is checked is the one that is asked.
         let (access, keys) = (self.mirror.access(), &self.mirror.keys);
         self.mirror.check_may_name_by(&access, is_pinned)?;
-        let bytes =
-            self.small_file(&access, &mirror::name_path(name), BranchFile::MAX_BYTES).await?;
+        let bytes = self.small_file(&access, path, BranchFile::MAX_BYTES).await?;
         let file = match BranchFile::read(&bytes, keys) {
             Ok(file) => file,
             Err(BranchFileError::Malformed) => return Err(MirrorFault::NotAMirror.into()),

@@ -7,20 +7,29 @@ use std::path::Path;
 
 use anyhow::{Context, Result};
 use tidecast_wire::ids::{Name, ObjectId};
-use tidecast_wire::mirror::{BranchFile, MARKER_PATH, file_name};
+use tidecast_wire::mirror::{
+    BranchFile, MARKER_PATH, NAMES, file_name, name_path, second_name_path,
+};
 
 use super::public::{remove, sync};
 
+/// Where a name's branch files are in the tree.
+pub fn paths_of(name: &Name) -> impl Iterator<Item = String> + use<> {
+    [name_path(name)].into_iter().chain(second_name_path(name))
+}
+
 /// Removes the branch files of all but the `kept` names.
 pub fn clear_names<'a>(folder: &Path, kept: impl Iterator<Item = &'a Name>) -> Result<()> {
-    clear(folder, kept, |entry| {
+    let files_of = |name: &Name| paths_of(name).map(|path| path[NAMES.len() + 1..].to_owned());
+    clear(folder, kept.flat_map(files_of), |entry| {
         let name = entry.file_name();
         if !entry.file_type()?.is_file() || name.as_encoded_bytes().starts_with(b".") {
             return Ok(());
         }
         // One that this user can't read may still be served.
         let is_own = fs::read(entry.path()).map_or(true, |bytes| {
-            BranchFile::read(&bytes, &[]).is_ok_and(|file| name == *file_name(&file.name))
+            BranchFile::read(&bytes, &[])
+                .is_ok_and(|file| files_of(&file.name).any(|it| name == *it))
         });
         if is_own { fs::remove_file(entry.path()) } else { Ok(()) }
     })
@@ -32,7 +41,7 @@ pub fn clear_titles<'a>(
     kept: impl Iterator<Item = &'a Name>,
     builds: impl Iterator<Item = &'a Name> + Clone,
 ) -> Result<()> {
-    clear(folder, kept, |entry| match entry.file_type()? {
+    clear(folder, kept.map(file_name), |entry| match entry.file_type()? {
         kind if kind.is_dir() => clear_build(&entry.path()),
         _ if builds.clone().any(|it| entry.file_name() == *file_name(it)) => remove(&entry.path()),
         _ => Ok(()),
@@ -40,12 +49,12 @@ pub fn clear_titles<'a>(
 }
 
 /// It goes on past a failure, so that one build's trouble leaves no other up.
-fn clear<'a>(
+fn clear(
     folder: &Path,
-    kept: impl Iterator<Item = &'a Name>,
+    kept: impl Iterator<Item = String>,
     remove_own: impl Fn(&DirEntry) -> io::Result<()>,
 ) -> Result<()> {
-    let (kept, mut outcome) = (BTreeSet::from_iter(kept.map(file_name)), Ok(()));
+    let (kept, mut outcome) = (BTreeSet::from_iter(kept), Ok(()));
     for entry in fs::read_dir(folder)? {
         let entry = entry?;
         if !kept.contains(&*entry.file_name().to_string_lossy()) {

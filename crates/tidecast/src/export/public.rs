@@ -23,7 +23,7 @@ use tidecast_wire::proof::{Node, block_hash, lone_block_hash};
 
 use super::access::Access;
 use super::catalogue::{Catalogue, Entry, Release};
-use super::clearing::{clear_names, clear_titles};
+use super::clearing::{clear_names, clear_titles, paths_of};
 use super::{Export, last_step};
 use crate::branches::AS_LISTED;
 
@@ -58,7 +58,7 @@ pub fn update(export: &Export, catalogue: &Catalogue, signer: &MirrorSigner) -> 
     let tree = Tree { root: export.public(), catalogue, signer };
     if !tree.root.exists() {
         fs::create_dir(&tree.root)?;
-        Access::of(export.folder())?.give_owner_at(&tree.root)?;
+        Access::of(&export.private())?.give_owner_at(&tree.root)?;
     }
     let access = Access::of(&tree.root)?;
     [NAMES, TITLES].iter().try_for_each(|it| access.create_folder(&tree.root.join(it)))?;
@@ -236,7 +236,8 @@ impl Tree<'_> {
         let branches = marks(self.catalogue.branches_with(name));
         let peers = Some(marks(self.catalogue.peers_of(name)));
         let file = BranchFile { name: name.clone(), signed, expires, index, branches, peers };
-        self.write(&mirror::name_path(name), &self.signer.sign(&file))
+        let bytes = self.signer.sign(&file);
+        paths_of(name).try_for_each(|path| self.write(&path, &bytes))
     }
 
     fn write_marker(&self, path: &str) -> Result<()> {
