@@ -130,10 +130,9 @@ impl DownloadLog {
     }
 
     fn write(&self, ends_period: bool) -> io::Result<()> {
-        let (mut writer, catalogue) = (self.writer(), self.fleet.catalogue().borrow().clone());
+        let mut writer = self.writer();
         let now = self.fleet.wall_clock().start().duration_since(UNIX_EPOCH).unwrap_or_default();
         let ended = self.stats.take_ended().into_iter();
-        let ended = ended.filter(|it| !it.title.is_listing(|it| catalogue.is_build(it)));
         let entries = ended.map(|download| LogEntry::Download { at: now.as_secs(), download });
         writer.write(entries.collect(), ends_period)
     }

@@ -50,6 +50,8 @@ pub(super) struct Session {
     began: Time,
     /// The release time that is known to have come.
     release_at: Option<u64>,
+    /// Whether its title is a build's index or preview. Every check for an update fetches one, so that is no download.
+    is_listing: bool,
     place: Arc<Place>,
     address: IpAddr,
     /// The digest of a map that refuses outsiders, and the address that was last found inside it.
@@ -138,6 +140,7 @@ impl Session {
             home: Branch::named(identity.console.as_str()),
             lot,
             claim,
+            is_listing: identity.name.is_listing(|it| moment.catalogue.is_build(it)),
             identity,
             began: now,
             release_at: None,

@@ -222,6 +222,30 @@ fn downloads_are_counted_on_their_links_as_they_end() {
     assert_eq!(ended.map(|link| (link.completed, link.failed)), [(2, 0), (0, 1), (2, 1)]);
 }
 
+#[test]
+fn a_builds_index_counts_on_no_link_once_it_is_fetched_but_does_if_that_fails() {
+    let mut fleet = fleet(100 * LINE_BPS);
+    for edge in 0..3 {
+        let titles = &mut fleet.edge(edge).catalogue.titles;
+        let (index, title) = titles.first_key_value().unwrap();
+        let (part, mut title) =
+            (index.part(title.layout.object()).unwrap(), title.as_ref().clone());
+        title.number = 1.into();
+        titles.insert(part, title.into());
+    }
+    for (console, missing_blocks) in [(WEST, 0), (WEST + 1, 1)] {
+        fetch(&mut fleet, console);
+        let shard = &mut fleet.shards[console % 3];
+        let report = Measurements { missing_blocks, unicast_bytes: 1, ..Default::default() };
+        shard.say(console, Request::Report(report));
+        shard.session_tables[console % 2].disconnect(console);
+    }
+    keep_finished(&mut fleet);
+    fleet.run(4000);
+    let west = status_of(&mut fleet, "west");
+    assert_eq!((west.completed, west.failed), (0, 1));
+}
+
 /// Each console gets 4 of the 64 blocks a second in the west, and 8 in the east.
 #[test]
 fn reports_add_up_to_each_links_crowd_and_the_titles_and_leave_with_their_consoles() {

@@ -8,6 +8,7 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use serde::Serialize;
+use tidecast_edge::admin::LogEntry;
 use tidecast_report::report::html::{STYLE, escape};
 use tidecast_wire::ids::Name;
 
@@ -75,9 +76,14 @@ impl Report {
             bail!("the fleet has no title {:?}. For a branch, name its build", title.as_str());
         }
         let is_build = own.iter().any(|it| it.name.is_part());
-        let contents = own.iter().filter(|it| !it.name.is_listing(|it| is_build && it == title));
+        // Edges of 0.7 counted and logged indexes as downloads.
+        let is_listing = |name: &Name| name.is_listing(|it| is_build && it == title);
+        let contents = own.iter().filter(|it| !is_listing(&it.name));
         let (counted, mut tally) = (contents.map(|it| it.completed).sum(), Tally::default());
-        let failures = client.read_logs(title, |entry| tally.add(entry));
+        let failures = client.read_logs(title, |entry| match &entry {
+            LogEntry::Download { download, .. } if is_listing(&download.title) => {}
+            _ => tally.add(entry),
+        });
         let has_any_log = status.edges.iter().any(|edge| {
             let keeps_log = edge.report.as_ref().is_some_and(|it| !it.fleet.only_votes);
             keeps_log && !failures.contains_key(&edge.id)

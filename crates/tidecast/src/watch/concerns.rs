@@ -1,6 +1,7 @@
 //! What the person on duty should know, in words, the worst first.
 
 use std::cmp::Reverse;
+use std::collections::BTreeMap;
 
 use serde::Serialize;
 use tidecast_edge::admin::{Health, LinkStatus, Look, Status, TitleStatus};
@@ -35,7 +36,16 @@ pub fn of(look: &Look) -> Vec<Concern> {
     all.extend(look.status.iter().flat_map(if look.is_studio { for_studio } else { of_fleet }));
     let mut titles = Vec::from_iter(look.titles.iter().filter(|title| !title.withdrawn));
     titles.sort_by_key(|title| Reverse((title.consoles, title.failed)));
-    let mut troubles = titles.into_iter().flat_map(of_title);
+    let mut of_parts = BTreeMap::<_, u64>::new();
+    for part in titles.iter().filter(|title| title.name.is_part()) {
+        *of_parts.entry(part.name.whole()).or_default() += downloads(part);
+    }
+    // An index or a preview counts no finished download, so its trouble is weighed against its build's.
+    let of_build = |title: &TitleStatus| {
+        let is_listing = title.name.is_listing(|it| of_parts.contains_key(it.as_str()));
+        of_parts.get(title.name.whole()).copied().filter(|_| is_listing).unwrap_or(0)
+    };
+    let mut troubles = titles.into_iter().flat_map(|title| of_title(title, of_build(title)));
     all.extend(troubles.by_ref().take(NAMED_TITLES));
     if let more @ 1.. = troubles.count() {
         all.push((Level::Warning, format!("Further troubles with downloads: {more}"), ""));
@@ -94,10 +104,14 @@ fn of_fleet(status: &Status) -> Vec<Concern> {
     all.into_iter().chain(warnings(status)).collect()
 }
 
-/// Trouble counts once it has more than one console in a hundred.
-fn of_title(title: &TitleStatus) -> impl Iterator<Item = Concern> {
+fn downloads(title: &TitleStatus) -> u64 {
+    title.consoles + title.completed + title.failed
+}
+
+/// Trouble counts once it has more than one console in a hundred, of its own and of so many `others`.
+fn of_title(title: &TitleStatus, others: u64) -> impl Iterator<Item = Concern> {
     let stalled = title.crowd.as_ref().and_then(|it| it.seconds_left.buckets.get(&Histogram::MAX));
-    let all = title.consoles + title.completed + title.failed;
+    let all = downloads(title) + others;
     let troubles = [("get nothing", stalled.copied().unwrap_or(0)), ("have failed", title.failed)];
     troubles.into_iter().filter(move |(_, count)| 100 * count > all).map(move |(what, count)| {
         (Level::Warning, format!("Downloads of {} that {what}: {count} of {all}", title.name), "")
@@ -111,19 +125,33 @@ mod tests {
     use super::super::view::View;
     use super::*;
 
+    fn title(name: &str, completed: u64, failed: u64) -> TitleStatus {
+        let title = json!({
+            "name": name, "object": "", "bytes": 1, "channels": 1,
+            "withdrawn": false, "held_by": [], "damaged_on": [], "lost": false,
+            "completed": completed, "failed": failed,
+        });
+        serde_json::from_value(title).unwrap()
+    }
+
+    fn concerns(titles: Vec<TitleStatus>) -> String {
+        let look = Look { titles, answering: 1, ..Look::default() };
+        View::default().show(0, look)["concerns"].to_string()
+    }
+
+    #[test]
+    fn an_indexs_failures_are_weighed_against_the_downloads_of_its_build() {
+        let is_named = |failed| {
+            let titles = vec![title("game", 0, failed), title("game/@0123456789abcdef", 500, 0)];
+            concerns(titles).contains("have failed")
+        };
+        assert_eq!([1, 6].map(is_named), [false, true]);
+    }
+
     #[test]
     fn trouble_with_the_least_busy_title_is_a_concern() {
-        let title = |number: u64| {
-            let (completed, failed) = if number == 0 { (0, 3) } else { (100, 0) };
-            let title = json!({
-                "name": format!("game-{number}"), "object": "", "bytes": 1, "channels": 1,
-                "withdrawn": false, "held_by": [], "damaged_on": [], "lost": false,
-                "completed": completed, "failed": failed,
-            });
-            serde_json::from_value(title).unwrap()
-        };
-        let look = Look { titles: (0..30).map(title).collect(), answering: 1, ..Look::default() };
-        let concerns = View::default().show(0, look)["concerns"].to_string();
+        let others = (1..30).map(|number| title(&format!("game-{number}"), 100, 0));
+        let concerns = concerns([title("game-0", 0, 3)].into_iter().chain(others).collect());
         assert!(concerns.contains("game-0 that have failed: 3 of 3"), "{concerns}");
     }
 }

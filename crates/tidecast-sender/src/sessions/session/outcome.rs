@@ -51,7 +51,9 @@ impl Session {
         if self.progress.latest().0.is_repair {
             // Its download has been counted as finished, however this ends.
         } else if self.progress.is_complete() {
-            self.count_finished(id, &shared.stats);
+            if !self.is_listing {
+                self.count_finished(id, &shared.stats);
+            }
             if self.is_visit() {
                 shared.stats.outcome_counter().finish_by_pass(self.progress.latest().1, id);
             }
