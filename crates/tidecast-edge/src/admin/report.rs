@@ -15,7 +15,7 @@ use tidecast_wire::catalogue::Title;
 use tidecast_wire::ids::{EdgeId, Name};
 use tidecast_wire::refusal::Refusal;
 
-use super::VERSION;
+use super::{LastMinute, VERSION};
 use crate::{Stats, StatsSnapshot};
 
 /// A shard takes ten turns a second or more. Consoles give up on one that takes none for this long.
@@ -50,6 +50,9 @@ pub struct EdgeReport {
     pub store: StoreStatus,
     /// Its consoles and channels.
     pub stats: StatsSnapshot,
+    /// Its recent troubles.
+    #[serde(default)]
+    pub last_minute: LastMinute,
 }
 
 /// Whether an edge serves consoles, or why not.
@@ -165,6 +168,7 @@ impl EdgeReport {
             fleet: status,
             store: store.status(),
             stats: stats.snapshot(),
+            last_minute: LastMinute::default(),
         }
     }
 

@@ -209,7 +209,8 @@ impl Status {
         let down = ("are down", relays.len() - states().count());
         let full =
             ("have no room for a title", states().filter(|it| it.titles_left_out > 0).count());
-        for (trouble, count) in [down, full].into_iter().filter(|(_, count)| *count > 0) {
+        let failing = ("can't write to their disks", states().filter(|it| it.disk_failing).count());
+        for (trouble, count) in [down, full, failing].into_iter().filter(|(_, count)| *count > 0) {
             self.warnings.push(format!("relays that {trouble}: {count} of {}", relays.len()));
         }
         self.relays = relays;
@@ -370,6 +371,9 @@ impl Status {
         });
         archive
             .chain(self.full_edges())
+            .chain(super::recent::warnings(&Vec::from_iter(
+                self.edges.iter().flat_map(|it| &it.report),
+            )))
             .chain(lists)
             .chain(stranded)
             .chain(self.unfinished_upgrade())

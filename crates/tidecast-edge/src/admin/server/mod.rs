@@ -90,6 +90,7 @@ pub async fn serve(
         copies: Default::default(),
         loss: Default::default(),
         call_offs: Default::default(),
+        samples: Default::default(),
     });
     let mut tasks = JoinSet::new();
     tasks.spawn(server.clone().seed_log());
@@ -97,6 +98,7 @@ pub async fn serve(
     tasks.spawn(server.download_log.clone().keep());
     tasks.spawn(server.clone().keep_indexes());
     tasks.spawn(server.clone().show_loss());
+    tasks.spawn(server.samples.clone().keep(server.stats.clone()));
     tasks.spawn(server.clone().follow_call_offs());
     let saved = server.copies.load(&config.data_dir).await;
     tasks.spawn(server.clone().keep_copies_of_absent(config.data_dir.clone(), saved));
@@ -130,6 +132,7 @@ struct Server {
     maintenance: Mutex<()>,
     copies: copies::Kept,
     loss: losses::Finding,
+    samples: Arc<super::recent::Samples>,
     call_offs: Mutex<call_offs::CallOffs>,
 }
 
@@ -195,7 +198,8 @@ impl Server {
                     self.store.probe_copies().await;
                 }
                 let draining = *self.drain.borrow();
-                let edge = EdgeReport::gather(fleet, &self.store, &self.stats, draining);
+                let mut edge = EdgeReport::gather(fleet, &self.store, &self.stats, draining);
+                edge.last_minute = self.samples.last_minute(&edge.stats);
                 let edge = EdgeReport { feed: self.feed.stored_origin(), ..edge };
                 let mut rates = if links { self.stats.link_rates() } else { Vec::new() };
                 let mut links = if links {

@@ -58,7 +58,7 @@ impl Saver {
         let hangs = self.writing.is_some_and(|writing| now - writing.began > CALL_TIMEOUT);
         let hanging = || {
             let limit = CALL_TIMEOUT.as_secs();
-            format!("a write to its copy of the fleet's history has waited over {limit} s")
+            format!("has waited over {limit} s for a write to its copy of the fleet's history")
         };
         self.failure.as_ref().map(|(_, cause)| cause.clone()).or_else(|| hangs.then(hanging))
     }
