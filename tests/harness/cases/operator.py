@@ -44,14 +44,15 @@ def page():
 def firing_alerts(scrape, edges, samples, each_second=lambda: None):
     """The shipped alerts that fire, if what the edges show in each of so many seconds lasts a minute.
 
-    `scrape(n)` gives the page of edge N. The rules are unchanged, and promtool evaluates them.
+    `scrape(n)` gives the page of edge N, or None if that is down. The rules are unchanged, and promtool evaluates them.
     """
     series = {}
     for nth in range(samples):
         due = time.time() + 1
         each_second()
         for n in edges:
-            for line in ["up 1", *scrape(n).splitlines()]:
+            text = scrape(n)
+            for line in ["up 0"] if text is None else ["up 1", *text.splitlines()]:
                 if line and not line.startswith("#"):
                     name, labels, value = re.fullmatch(r"(\w+)(?:\{(.*)\})? (\S+)", line).groups()
                     labels = ",".join(filter(None, [labels, f'job="tidecast",instance="edge{n}"']))
