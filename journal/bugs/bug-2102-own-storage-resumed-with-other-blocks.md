@@ -10,6 +10,8 @@
 
 **Fix.** If the storage has a `read`, the blocks that it claims at first are searched as an old version is, in the background and against the hash list. `write` is called only for a block whose stored bytes differ. The header and the manual now name `block_length` too.
 
+A second tester found that the search's reads then overlapped those before a write, which a `read` that seeks can't bear. One lock now keeps all its calls apart, and `own-storages-read-is-called-twice-at-once.py` shows that.
+
 **Cost.** Such a resumed download reads what it holds twice, the second time from the cache.
 
 **What is left.** With no `read`, and in the portable calls, the library can't see the bytes. Such a program must compare `block_length`, which the changelog says.

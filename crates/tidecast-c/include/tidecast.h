@@ -384,7 +384,7 @@ typedef struct tidecast_storage {
     // Called at the end of a download that succeeds. It may be NULL.
     int (*finish)(void *context);
     // Reads back one whole block that you hold, so that a resumed download need not receive its
-    // worth again. Another thread calls it, at the same time as `write`. A failure costs only that
+    // worth again. Any thread calls it, one at a time, but beside `write`. A failure costs only that
     // block. It may be NULL.
     int (*read)(void *context, uint64_t offset, uint8_t *bytes, size_t length);
     // A file for the library to keep what it has received but not yet decoded, which can be as much

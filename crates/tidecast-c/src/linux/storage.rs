@@ -4,7 +4,7 @@ use std::ffi::{c_char, c_int, c_void};
 use std::io;
 use std::mem::offset_of;
 use std::path::PathBuf;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, PoisonError};
 
 use tidecast_console::{
     BlockReader, BlockSet, Layout, ObjectId, ProvenBlock, Scratch, ScratchFile, Sink, SinkError,
@@ -50,7 +50,7 @@ pub struct Storage {
     /// Called at the end of a download that succeeds. It may be NULL.
     pub finish: Option<unsafe extern "C-unwind" fn(context: *mut c_void) -> c_int>,
     /// Reads back one whole block that you hold, so that a resumed download need not receive its
-    /// worth again. Another thread calls it, at the same time as `write`. A failure costs only that
+    /// worth again. Any thread calls it, one at a time, but beside `write`. A failure costs only that
     /// block. It may be NULL.
     pub read: Option<
         unsafe extern "C-unwind" fn(
@@ -78,13 +78,14 @@ pub(crate) struct OwnStorage {
     object: Option<ObjectId>,
     /// What it said that it held from an earlier download, if that can be proved.
     claimed: Option<Arc<Claimed>>,
+    reader: Option<Arc<Reader>>,
 }
 
 /// The list may be of another provider's blocks, so these are searched as an old version is.
 struct Claimed {
     blocks: BlockSet,
     block_length: u64,
-    reader: Reader,
+    reader: Arc<Reader>,
 }
 
 impl BlockReader for Claimed {
@@ -101,17 +102,22 @@ impl Claimed {
     }
 }
 
-struct Reader(unsafe extern "C-unwind" fn(*mut c_void, u64, *mut u8, usize) -> c_int, *mut c_void);
+struct Reader {
+    read: unsafe extern "C-unwind" fn(*mut c_void, u64, *mut u8, usize) -> c_int,
+    /// The lock keeps calls apart, since `read` may seek.
+    context: Mutex<*mut c_void>,
+}
 
-// SAFETY: the header says that another thread calls `read`.
+// SAFETY: the header says that any thread calls `read`.
 unsafe impl Send for Reader {}
 // SAFETY: as above.
 unsafe impl Sync for Reader {}
 
 impl BlockReader for Reader {
     fn read_block(&self, offset: u64, bytes: &mut [u8]) -> bool {
+        let context = self.context.lock().unwrap_or_else(PoisonError::into_inner);
         // SAFETY: the header's rules.
-        unsafe { self.0(self.1, offset, bytes.as_mut_ptr(), bytes.len()) == 0 }
+        unsafe { (self.read)(*context, offset, bytes.as_mut_ptr(), bytes.len()) == 0 }
     }
 }
 
@@ -123,11 +129,8 @@ impl OwnStorage {
         let scratch_path = unsafe { optional_path(calls.scratch_path) };
         // The application may change its directory before the title is offered.
         let scratch_path = scratch_path.map(std::path::absolute).transpose().map_err(failure)?;
-        Ok(Self { calls, scratch_path, scratch: None, object: None, claimed: None })
-    }
-
-    fn reader(&self) -> Option<Reader> {
-        Some(Reader(self.calls.read?, self.calls.context))
+        let reader = calls.read.map(|read| Reader { read, context: calls.context.into() }.into());
+        Ok(Self { calls, scratch_path, scratch: None, object: None, claimed: None, reader })
     }
 }
 
@@ -142,7 +145,7 @@ impl Sink for OwnStorage {
             blocks.insert(block);
         }
         let is_resumed = self.object.replace(layout.object()).is_none() && !blocks.is_empty();
-        self.claimed = self.reader().filter(|_| is_resumed).map(|reader| {
+        self.claimed = self.reader.clone().filter(|_| is_resumed).map(|reader| {
             let blocks = std::mem::replace(&mut blocks, BlockSet::empty(layout.blocks()));
             Arc::new(Claimed { blocks, block_length: title.block_length.into(), reader })
         });
@@ -193,7 +196,7 @@ impl Sink for OwnStorage {
     }
 
     fn block_reader(&self) -> Option<Arc<dyn BlockReader>> {
-        Some(Arc::new(self.reader()?))
+        Some(self.reader.clone()?)
     }
 }
 
@@ -258,6 +261,7 @@ mod tests {
             scratch_path: Some(path.clone()),
             scratch: None,
             object: None,
+            reader: None,
             claimed: None,
         };
         assert!(sink.open(&layout).unwrap().is_full() && path.exists());
