@@ -41,7 +41,9 @@ else:
     time.sleep(5)
     need(lab.run("status --fleet fleet").code == 1, "the edges serve with revoked certificates")
     # It sends no key to an edge that it knows to be revoked, and then says to install the folders by hand.
-    if lab.run("certificate renew --fleet fleet").code:
+    renewal = lab.run("certificate renew --fleet fleet")
+    if renewal.code:
+        need(renewal.code == 1 and "copy edge.pem" in renewal.text, "renew failed for another reason")
         lab.stop()
         lab.install(0, 1, 2)
         lab.start(0, 1, 2)
