@@ -8,7 +8,7 @@
 
 **The fix.** `launcher/names.rs` has the one list. Each name on it says which reasons it shares with the install, so `NotReleased` never crosses from a build to its preload. Refusals are recalled on the mirror too. If the scratch folder is another's they go to the home folder, and with neither the mirror is barred. We kept the scratch folder first, so that launchers of 0.7 on the same machine share the files.
 
-A branch file now also lists its *peers*: for a branch the others that lead to the same build, and for a build on no branch those of its product. That needed a new field, since 0.7 would bar `live` for any refusal of a branch in the old one. Bug 1810 left these cases because the player may own the second branch. So a want of entitlement does not cross to a name that the player's token lists. Reading the token had failed as a reason to bar, but as a reason to spare it can only leave things as they were.
+A branch file now also lists its *peers*: for a branch the others that lead to the same build, and for a build on no branch those of its product. That is a list of its own, since fewer reasons cross from a peer than from a build's branch. Bug 1810 left these cases because the player may own the second branch. So a want of entitlement does not cross to a name that the player's token lists. Reading the token had failed as a reason to bar, but as a reason to spare it can only leave things as they were.
 
 A full fleet's refusal ends after a minute, is stored only if it came on a connection, and never replaces a stored ban.
 

@@ -53,12 +53,13 @@ pub struct BranchFile {
     #[cbor(with = "minicbor::bytes")]
     pub index: Option<Vec<u8>>,
     /// For a build or its preview, the branches that have it. A player who is refused one is not told its builds.
-    #[n(4)]
+    /// Version 0.7 neither writes nor reads this field or the next.
+    #[cbor(n(4), default)]
     pub branches: Vec<NameMark>,
     /// For a branch or its preview, the other branches that lead to the same build. For a build that no branch has,
-    /// as after a rollback, the branches of its product. Version 0.7 neither writes nor reads this.
-    #[n(5)]
-    pub peers: Option<Vec<NameMark>>,
+    /// as after a rollback, the branches of its product.
+    #[cbor(n(5), default)]
+    pub peers: Vec<NameMark>,
 }
 
 /// Stands for a name, and does not give a private branch's away.
@@ -189,7 +190,7 @@ mod tests {
         let [key, other] = [1, 2].map(|it| Ed25519KeyPair::from_seed_unchecked(&[it; 32]).unwrap());
         let (name, keys) = ("live".parse().unwrap(), [MirrorKey::of(&other), MirrorKey::of(&key)]);
         let branches = vec![NameMark::of(&name)];
-        let (index, peers) = (Some(vec![7; 20]), Some(branches.clone()));
+        let (index, peers) = (Some(vec![7; 20]), branches.clone());
         let file = BranchFile { name, signed: 5, expires: 9, index, branches, peers };
         let bytes = file.sign(&key);
         assert_eq!(BranchFile::read(&bytes, &keys), Ok(file));
@@ -199,6 +200,15 @@ mod tests {
             changed[bit / 8] ^= 1 << (bit % 8);
             assert!(BranchFile::read(&changed, &keys).is_err(), "{bit}");
         }
+    }
+
+    #[test]
+    fn a_branch_file_of_0_7_has_no_lists() {
+        let body = b"\xa4\x00\x64live\x01\x05\x02\x09\x03\x41\x07";
+        let file =
+            BranchFile::read(&[BRANCH_FILE_MAGIC, &[0; SIGNATURE_BYTES], body].concat(), &[])
+                .unwrap();
+        assert_eq!((file.index, file.branches, file.peers), (Some(vec![7]), vec![], vec![]));
     }
 
     #[test]

@@ -12,7 +12,7 @@ libfuzzer_sys::fuzz_target!(|input: (Vec<Edit<'_>>, &str, Option<Vec<u8>>)| {
     let key = Ed25519KeyPair::from_seed_unchecked(&[1; 32]).unwrap();
     let name = name.parse().unwrap_or_else(|_| "live".parse().unwrap());
     let branches = vec![NameMark::of(&name)];
-    let peers = Some(branches.clone());
+    let peers = branches.clone();
     let file = BranchFile { name, signed: 1, expires: 2, index, branches, peers };
     let signed = file.sign(&key);
     let changed = edited(&signed, &edits);

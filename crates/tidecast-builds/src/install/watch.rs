@@ -257,9 +257,11 @@ impl State {
         let relatives = mirror.map(|it| it.relatives_of(&self.names.asked)).unwrap_or_default();
         let related = self.names.related(relatives);
         let mut all = self.refusals.iter().chain(&self.others_refusals);
-        if self.fallback.bar().is_none()
-            && let Some(Standing { reason, age }) =
-                all.find_map(|it| it.find(&self.names, &related))
+        // A full fleet's bar soon ends, so it must not hide another.
+        let bar = self.fallback.bar();
+        if bar.is_none_or(|it| it == Refusal::Overloaded)
+            && let Some(Standing { reason, age }) = all
+                .find_map(|it| it.find(&self.names, &related).filter(|it| Some(it.reason) != bar))
         {
             self.fallback.recall(now(), reason, age);
         }

@@ -1,6 +1,7 @@
 //! Keeps, between runs, the refusals that bar a player from the mirror in a provider's outage.
 //!
 //! Each is a small file whose name is a hash of the fleet, the player and the game. So installs need no lock.
+//! Version 0.7 keeps the same files.
 
 use std::fs;
 use std::io::ErrorKind;
@@ -12,7 +13,7 @@ use rustix::fs::{Access, access};
 use tidecast_console::{Fallback, Name, Refusal, private_scratch_folder};
 use tidecast_wire::mirror::NameMark;
 
-use super::names::{Alias, Names};
+use super::names::{Alias, Names, Reach};
 use crate::update::is_withheld;
 
 /// How the name of each refusal's file begins.
@@ -54,7 +55,7 @@ impl Refusals {
 
     /// Any that stands for what an install wants, or for a `related` branch. If none could have been stored, that
     /// counts as one.
-    pub fn find(&self, names: &Names, related: &[Alias]) -> Option<Standing> {
+    pub fn find(&self, names: &Names, related: &[Alias<NameMark>]) -> Option<Standing> {
         if self.writable_folders().next().is_none() {
             return Some(Standing { reason: Refusal::Unknown, age: Duration::ZERO });
         }
@@ -68,12 +69,14 @@ impl Refusals {
         let holds =
             |it: &Standing| !is_outweighed(it) && (!is_owned || it.reason != Refusal::NotEntitled);
         folders.iter().find_map(|folder| {
-            let under = |it: &Alias| {
-                read(&self.path(folder, Some(it.mark)))
-                    .filter(|found| it.reach.covers(found.reason))
+            let by_name =
+                |it: &Alias<Name>| read_within(&self.path(folder, Some(&it.name)), it.reach);
+            let by_mark = |it: &Alias<NameMark>| {
+                let key = fs::read_to_string(self.pointer_path(folder, it.name)).ok()?;
+                read_within(&folder.join(format!("{REFUSAL}{key}")), it.reach)
             };
-            (names.own().iter().find_map(under))
-                .or_else(|| related.iter().filter_map(under).find(holds))
+            (names.own().iter().find_map(by_name))
+                .or_else(|| related.iter().filter_map(by_mark).find(holds))
                 .or_else(|| read(&self.path(folder, None)))
         })
     }
@@ -81,16 +84,14 @@ impl Refusals {
     /// A refusal of a title is kept for that game, and any other for all games.
     pub fn store(&self, names: &Names, reason: Refusal) {
         match is_withheld(reason) {
-            true => {
-                self.write(&Vec::from_iter(names.refused_by(reason).into_iter().map(Some)), reason)
-            }
+            true => self.write(&Vec::from_iter(names.refused_by(reason).iter().map(Some)), reason),
             false => self.write(&[None], reason),
         }
     }
 
     /// The same for another build than the wanted one.
     pub fn store_withdrawal(&self, build: &Name) {
-        self.write(&[Some(NameMark::of(build))], Refusal::Withdrawn);
+        self.write(&[Some(build)], Refusal::Withdrawn);
     }
 
     /// An edge has served the game.
@@ -111,9 +112,9 @@ impl Refusals {
 
     fn remove(&self, names: &Names) {
         for folder in self.folders() {
-            let covered = names.own().into_iter().filter_map(|Alias { mark, reach }| {
-                let path = self.path(&folder, Some(mark));
-                read(&path).filter(|found| reach.covers(found.reason)).map(|_| path)
+            let covered = names.own().into_iter().filter_map(|Alias { name, reach }| {
+                let path = self.path(&folder, Some(&name));
+                read_within(&path, reach).map(|_| path)
             });
             for path in covered.chain([self.path(&folder, None)]) {
                 match fs::remove_file(path) {
@@ -126,14 +127,18 @@ impl Refusals {
         }
     }
 
-    fn write(&self, names: &[Option<NameMark>], reason: Refusal) {
+    fn write(&self, names: &[Option<&Name>], reason: Refusal) {
         let bytes = minicbor::to_vec(reason).expect("a vector takes any value");
         // That of a full fleet soon ends, so it must not take the place of a ban.
         let may_replace = |old: Standing| reason != Refusal::Overloaded || old.reason == reason;
         let is_stored = self.writable_folders().any(|folder| {
             let paths = names.iter().map(|name| self.path(&folder, *name));
             let mut paths = paths.filter(|path| read(path).is_none_or(may_replace));
+            let point_to = |name: &&Name| {
+                fs::write(self.pointer_path(&folder, NameMark::of(name)), self.key(name.as_str()))
+            };
             paths.all(|path| fs::write(path, &bytes).is_ok())
+                && names.iter().flatten().try_for_each(point_to).is_ok()
         });
         if !is_stored {
             tracing::warn!("can't keep a refusal for the next run");
@@ -158,20 +163,28 @@ impl Refusals {
     }
 
     /// `None` stands for all games.
-    fn path(&self, folder: &Path, name: Option<NameMark>) -> PathBuf {
-        folder.join(format!("{REFUSAL}{}", self.key(name)))
+    fn path(&self, folder: &Path, name: Option<&Name>) -> PathBuf {
+        folder.join(format!("{REFUSAL}{}", self.key(name.map_or("", Name::as_str))))
+    }
+
+    /// A mirror tells only a branch's mark. This file has the key of the name that it stands for.
+    fn pointer_path(&self, folder: &Path, mark: NameMark) -> PathBuf {
+        folder.join(format!("mark-{}", self.key(&mark.0.to_string())))
     }
 
     /// Its time says when an edge last served the build. A preload's offer says too little of that.
     fn served_path(&self, folder: &Path, names: &Names) -> Option<PathBuf> {
         let build = names.build.as_ref().filter(|_| !names.asked.is_preview())?;
-        Some(folder.join(format!("served-{}", self.key(Some(NameMark::of(build))))))
+        Some(folder.join(format!("served-{}", self.key(build.as_str()))))
     }
 
-    fn key(&self, name: Option<NameMark>) -> String {
-        let hash = self.hasher.clone().update(&name.map_or(0, |it| it.0).to_be_bytes()).finalize();
-        hash.to_hex()[..32].into()
+    fn key(&self, name: &str) -> String {
+        self.hasher.clone().update(name.as_bytes()).finalize().to_hex()[..32].into()
     }
+}
+
+fn read_within(path: &Path, reach: Reach) -> Option<Standing> {
+    read(path).filter(|found| reach.covers(found.reason))
 }
 
 fn read(path: &Path) -> Option<Standing> {

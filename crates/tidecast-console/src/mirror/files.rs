@@ -63,7 +63,7 @@ impl Files {
     pub async fn index(&self, name: &Name, is_pinned: bool) -> Result<Vec<u8>, Failure> {
         match self.branch_file(name, is_pinned).await {
             Ok(BranchFile { name, index, branches, peers, .. }) => {
-                let relatives = Relatives { branches, peers: peers.unwrap_or_default() };
+                let relatives = Relatives { branches, peers };
                 lock(&self.mirror.shared).relatives.insert(name, relatives);
                 index.ok_or(Failure::Lasting(Error::Refused(Refusal::Withdrawn)))
             }

@@ -41,9 +41,12 @@ impl Access {
         Ok(())
     }
 
+    /// It only adds to what the umask allows, since the folder may have readers that its mode does not show.
     fn give(&self, file: &File, mode: u32) {
         self.give_owner(file);
-        _ = file.set_permissions(Permissions::from_mode(mode));
+        _ = file
+            .metadata()
+            .and_then(|it| file.set_permissions(Permissions::from_mode(it.mode() | mode)));
     }
 }
 

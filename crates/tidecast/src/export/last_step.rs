@@ -18,15 +18,18 @@ pub fn text(export: &Export, catalogue: &Catalogue) -> Result<String> {
 }
 
 /// Fails if a later step has left other builds, branches or times than these. A plain `refresh` leaves the same.
-pub fn check_none_is_lost(export: &Export, catalogue: &Catalogue) -> Result<()> {
+///
+/// `last_signed` is the time of the latest branch file. Version 0.7 writes only those, so its step may have done anything.
+pub fn check_none_is_lost(export: &Export, catalogue: &Catalogue, last_signed: u64) -> Result<()> {
     let path = export.public().join(PATH);
     let text = fs::read_to_string(&path).unwrap_or_default();
     let Some((signed, found)) = text.trim_end().split_once(' ') else { return Ok(()) };
-    let is_later = signed.parse().is_ok_and(|signed: u64| signed > catalogue.signed);
+    let signed: u64 = signed.parse().unwrap_or_default();
+    let is_same = signed <= catalogue.signed || found == digest(export, catalogue)?;
     ensure!(
-        !is_later || found == digest(export, catalogue)?,
-        "{} has changed since the private folder was saved, and a lost command may have withdrawn or put off a \
-         build. Restore a newer one. Or delete that file, and repeat the lost commands, those first, before the \
+        is_same && last_signed <= signed.max(catalogue.signed),
+        "the public tree has changed since the private folder was saved, and a lost command may have withdrawn or \
+         put off a build. Restore a newer one. Or delete {}, and repeat the lost commands, those first, before the \
          tree is served",
         path.display()
     );

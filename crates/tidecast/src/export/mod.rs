@@ -119,7 +119,6 @@ impl Export {
         let _lock = self.lock()?;
         let (mut catalogue, signer) = (self.catalogue()?, self.signer()?);
         public::check_not_ahead(self, &catalogue)?;
-        last_step::check_none_is_lost(self, &catalogue)?;
         let listed = catalogue.builds.len();
         edit(&mut catalogue)?;
         catalogue.builds[listed..].iter().try_for_each(|new| self.adopt_bundle(&new.name))?;

@@ -91,10 +91,12 @@ pub fn update(export: &Export, catalogue: &Catalogue, signer: &MirrorSigner) -> 
 /// Fails if a later catalogue has changed the tree. This one would undo that, and perhaps a withdrawal.
 pub fn check_not_ahead(export: &Export, catalogue: &Catalogue) -> Result<()> {
     let (names, folder) = (names(catalogue), export.public().join(NAMES));
+    let mut last_signed = 0;
     let files = fs::read_dir(folder).into_iter().flatten().flatten().map(|entry| entry.path());
     for path in files {
         let read = fs::read(&path).ok().and_then(|bytes| BranchFile::read(&bytes, &[]).ok());
         let Some(later) = read.filter(|file| file.signed > catalogue.signed) else { continue };
+        last_signed = last_signed.max(later.signed);
         let implied = match names.get(&later.name) {
             None => None,
             Some(Target::Withdrawal) => Some(None),
@@ -110,7 +112,7 @@ pub fn check_not_ahead(export: &Export, catalogue: &Catalogue) -> Result<()> {
             path.display()
         );
     }
-    Ok(())
+    last_step::check_none_is_lost(export, catalogue, last_signed)
 }
 
 fn showing(build: &Entry) -> Showing {
@@ -234,7 +236,7 @@ impl Tree<'_> {
             Vec::from_iter(names.into_iter().map(NameMark::of).take(BranchFile::MAX_BRANCHES))
         };
         let branches = marks(self.catalogue.branches_with(name));
-        let peers = Some(marks(self.catalogue.peers_of(name)));
+        let peers = marks(self.catalogue.peers_of(name));
         let file = BranchFile { name: name.clone(), signed, expires, index, branches, peers };
         let bytes = self.signer.sign(&file);
         paths_of(name).try_for_each(|path| self.write(&path, &bytes))

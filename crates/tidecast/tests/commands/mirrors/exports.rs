@@ -252,7 +252,7 @@ fn a_branch_file_lists_the_branches_whose_refusal_may_cover_it() {
     }
     let peers = |name: &str| {
         let file = fs::read(work.path("x/public/names").join(name)).unwrap();
-        BranchFile::read(&file, &[]).unwrap().peers.unwrap()
+        BranchFile::read(&file, &[]).unwrap().peers
     };
     let [beta, live] = ["beta", "live"].map(|it| NameMark::of(&it.parse().unwrap()));
     let expected = [vec![beta], vec![beta, live], vec![], vec![]];
