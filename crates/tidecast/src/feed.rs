@@ -49,7 +49,11 @@ impl Feed {
         let mut client = self.fleet.client()?;
         let Some(file) = self.file else {
             client.begin()?;
-            return report(client.feed(FeedKind::Whole, &AddressTable::default())?);
+            return report(client.feed(
+                client.begin_feed()?,
+                FeedKind::Whole,
+                &AddressTable::default(),
+            )?);
         };
         let in_file = || format!("can't read {}", file.display());
         let mut input = open(&file).with_context(in_file)?;
@@ -57,6 +61,7 @@ impl Feed {
         if self.changes {
             return follow(&self.fleet, &mut client, input, &file);
         }
+        let ticket = if self.dry_run { None } else { client.begin_feed()? };
         let reader = FeedReader::new(&*client.committed_network()?);
         let mut bytes = Vec::new();
         let text = input.read_to_end(&mut bytes).and_then(|_| decode_text(&bytes));
@@ -74,7 +79,7 @@ impl Feed {
                 "Prefixes: {}. This was a dry run, so nothing has changed.",
                 table.prefixes()
             )?),
-            false => report(client.feed(FeedKind::Whole, &table)?),
+            false => report(client.feed(ticket, FeedKind::Whole, &table)?),
         }
     }
 }
@@ -107,13 +112,27 @@ fn follow(
             note!("Warning: skipping {}, {bad}", file.display());
             has_bad_lines = true;
         }
-        (next_line, due) = (next_line + batch.len() as u64, Instant::now() + SEND_EVERY);
-        if table.prefixes() > 0 {
+        let numbers = next_line..next_line + batch.len() as u64;
+        (next_line, due) = (numbers.end, Instant::now() + SEND_EVERY);
+        if table.prefixes() == 0 {
+            continue;
+        }
+        let ticket = through_outages(fleet, client, |client| {
             // This learns of new edges while an old one can still name them.
-            through_outages(fleet, client, Client::begin)?;
-            last = Some(through_outages(fleet, client, |client| {
-                client.feed(FeedKind::Changes, &table)
-            })?);
+            client.begin()?;
+            client.begin_feed()
+        })?;
+        let send = |client: &mut Client| match client.feed(ticket, FeedKind::Changes, &table) {
+            Err(admin::Error::Overtaken(cause)) => Ok(Err(cause)),
+            other => other.map(Ok),
+        };
+        match through_outages(fleet, client, send)? {
+            Ok(fed) => last = Some(fed),
+            Err(cause) => {
+                let (file, first, last) = (file.display(), numbers.start, numbers.end - 1);
+                note!("Warning: skipping {file}, lines {first} to {last}: {cause}");
+                has_bad_lines = true;
+            }
         }
     }
     last.map_or_else(|| Ok(say!("No line changed the feed.")?), report)?;
@@ -172,7 +191,7 @@ fn open(file: &Path) -> io::Result<Box<dyn Read + Send>> {
     Ok(if file == Path::new("-") { Box::new(io::stdin()) } else { Box::new(File::open(file)?) })
 }
 
-fn report(Fed { prefixes, lacking }: Fed) -> Result<()> {
+fn report(Fed { prefixes, lacking, .. }: Fed) -> Result<()> {
     for edge in lacking {
         note!(
             "Warning: edge {edge} has not stored the feed yet. It keeps asking the others for it."

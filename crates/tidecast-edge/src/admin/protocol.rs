@@ -18,6 +18,7 @@ use std::time::{Duration, SystemTime};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidecast_archive::Location;
+use tidecast_fleet::feed::{Lineage, Ticket, Version};
 use tidecast_fleet::{ArchiveId, Edge, Edit, Format, Members, Place, Position, RestOfList, Stamp};
 use tidecast_trust::KeyAndCertificate;
 use tidecast_wire::catalogue::{Branch, Move};
@@ -193,7 +194,14 @@ pub(super) enum Request {
     /// [`Done`].
     SetNetwork { stamp: Stamp, map: Arc<NetworkMap> },
     /// [`Done`] from the leader, after which the caller sends a table of so many bytes, and gets [`Fed`].
-    Feed { kind: FeedKind, bytes: u64 },
+    Feed {
+        kind: FeedKind,
+        bytes: u64,
+        #[serde(default)]
+        ticket: Option<Ticket>,
+    },
+    /// [`Ticketed`].
+    FeedTicket {},
     /// [`Placed`].
     LinksOf { address: IpAddr },
     /// [`Logged`], again until one is empty.
@@ -314,6 +322,12 @@ pub(super) struct Network {
     pub map: Arc<NetworkMap>,
 }
 
+/// When an update of the feed began, unless the leader is of 0.7.
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) struct Ticketed {
+    pub ticket: Option<Ticket>,
+}
+
 /// What has become of an update of the feed.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Fed {
@@ -321,6 +335,12 @@ pub struct Fed {
     pub prefixes: u64,
     /// The edges that have yet to store it.
     pub lacking: Vec<EdgeId>,
+    /// The version that it made, unless the leader is of 0.7.
+    #[serde(default)]
+    pub version: Option<Version>,
+    /// What that comes from.
+    #[serde(default)]
+    pub lineage: Lineage,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

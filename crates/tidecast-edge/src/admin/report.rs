@@ -16,6 +16,7 @@ use tidecast_wire::ids::{EdgeId, Name};
 use tidecast_wire::refusal::Refusal;
 
 use super::{LastMinute, VERSION};
+use crate::feed::FeedReport;
 use crate::{Stats, StatsSnapshot};
 
 /// A shard takes ten turns a second or more. Consoles give up on one that takes none for this long.
@@ -30,9 +31,12 @@ pub struct EdgeReport {
     pub faults: BTreeMap<String, String>,
     /// How many published titles it has no whole copy of.
     pub titles_lacking: u64,
-    /// The number of the last whole feed on its disk. It is 0 if that has only changes, and absent if it has no feed.
+    /// A number that is higher for a much later feed, if its disk has any. Edges of 0.7 say no more.
     #[serde(default)]
     pub feed: Option<u64>,
+    /// How its feed stands.
+    #[serde(default)]
+    pub feed_state: Option<FeedReport>,
     /// The version of Tidecast that it runs.
     pub version: String,
     /// The certificate that it shows.
@@ -161,6 +165,7 @@ impl EdgeReport {
             faults,
             titles_lacking: titles_lacking as u64,
             feed: None,
+            feed_state: None,
             version: VERSION.into(),
             certificate: Some(certificate),
             admins: fleet.admins_seen(),

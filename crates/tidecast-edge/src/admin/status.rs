@@ -24,6 +24,7 @@ use super::{
     EdgeReport, Error, Health, LinkStatus, RelayStatus, TitleStatus, certificates, majority,
 };
 use crate::StatsSnapshot;
+use crate::feed;
 
 /// How much longer than a majority the other edges may take to shake hands.
 const STRAGGLER_WAIT: Duration = Duration::from_millis(400);
@@ -137,10 +138,15 @@ impl Status {
         self.report(edge).is_none_or(|report| !report.fleet.only_votes)
     }
 
-    /// Whether an edge answers, and another has a later feed on its disk.
+    /// Whether an edge answers, and its disk lacks an update of the feed that is confirmed.
     pub(super) fn lacks_feed(&self, edge: EdgeId) -> bool {
-        let mut feeds = self.edges.iter().flat_map(|it| &it.report).map(|report| report.feed);
-        self.report(edge).is_some_and(|own| feeds.any(|feed| feed > own.feed))
+        let mut reports = self.edges.iter().flat_map(|it| &it.report);
+        self.report(edge).is_some_and(|own| {
+            reports.any(|other| match (&own.feed_state, &other.feed_state) {
+                (Some(own), Some(other)) => own.lacks_what(other),
+                _ => other.feed > own.feed,
+            })
+        })
     }
 
     /// Whether it lists a title, which has enough good copies or needs none.
@@ -401,6 +407,7 @@ pub(super) async fn gather(fleet: &FleetDir, links: bool, detail: Detail) -> Sta
     let ask = async |(edge, link): (EdgeId, Answer<Link>)| {
         (edge, async { link?.ask::<Report>(request, EDGE_WAIT).await }.await)
     };
+    let noted_feed = feed::note::read(fleet);
     let (mut fleet, mut replies) = (fleet.clone(), BTreeMap::new());
     for _ in 0..MAX_ROUNDS {
         replies = BTreeMap::from_iter(join_all(connect(&fleet).await.into_iter().map(ask)).await);
@@ -413,6 +420,11 @@ pub(super) async fn gather(fleet: &FleetDir, links: bool, detail: Detail) -> Sta
             .await;
     let mut status = assemble(&fleet, &replies, links);
     status.complete_totals(&absent);
+    let feeds = status
+        .edges
+        .iter()
+        .filter_map(|it| Some((it.id, it.report.as_ref()?.feed_state.as_ref()?)));
+    status.warnings.extend(feed::warnings(&Vec::from_iter(feeds), noted_feed));
     status
 }
 

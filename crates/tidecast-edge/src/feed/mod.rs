@@ -4,6 +4,8 @@
 
 mod exchange;
 mod files;
+pub(crate) mod note;
+mod report;
 mod room;
 
 use std::collections::HashMap;
@@ -13,10 +15,9 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use futures_util::FutureExt;
-use futures_util::future::BoxFuture;
 pub use tidecast_fleet::feed::FeedKind;
 use tidecast_fleet::feed::{
-    Confirmed, FeedError, Input, Lead, Offer, Output, Replica, Standing, Update,
+    Confirmed, FeedError, Input, Lead, Offer, Output, Replica, Standing, Ticket, Update,
 };
 use tidecast_fleet::{Fleet, MemoryLimit};
 use tidecast_wire::network_map::Feed;
@@ -26,14 +27,14 @@ use tokio::time::sleep;
 
 pub(crate) use self::exchange::receive_table;
 use self::files::Files;
+pub use self::report::FeedReport;
+pub(crate) use self::report::warnings;
 use crate::Stats;
 
 /// Questions beyond these are answered all the same, and prompt nothing.
 const WAITING_EVENTS: usize = 256;
 
 type Caller = oneshot::Sender<Result<Confirmed, FeedError>>;
-
-type Start = Box<dyn FnOnce(Arc<Keeper>) -> BoxFuture<'static, ()> + Send>;
 
 enum Event {
     Input(Input),
@@ -46,7 +47,6 @@ pub(crate) struct Keeper {
     memory: Option<MemoryLimit>,
     offer: watch::Receiver<Offer>,
     events: mpsc::Sender<Event>,
-    start: Mutex<Option<Start>>,
 }
 
 /// Does what the replica asks for.
@@ -63,13 +63,13 @@ struct Driver {
 }
 
 impl Keeper {
-    /// Reads the feed from the disk, and has the edge place consoles by it.
+    /// Reads the feed from the disk, and has the edge place consoles by it. The future keeps it from then on.
     pub async fn open(
         fleet: Fleet,
         stats: Arc<Stats>,
         folder: &Path,
         memory: Option<MemoryLimit>,
-    ) -> Self {
+    ) -> (Arc<Self>, impl Future<Output = ()> + use<>) {
         let (folder, own_stats) = (folder.to_owned(), stats.clone());
         let (files, kept) = blocking(move || {
             let (files, kept) = Files::open(folder, |bytes| room::fits(memory, bytes));
@@ -80,31 +80,20 @@ impl Keeper {
         let replica = Replica::new(fleet.status().edge, kept);
         let (offer, offered) = watch::channel(replica.offer());
         let (sender, events) = mpsc::channel(WAITING_EVENTS);
+        let keeper = Arc::new(Self { fleet, memory, offer: offered, events: sender });
         let (files, (work, fetch, callers, calls)) = (Arc::new(files.into()), Default::default());
-        let start = move |keeper| {
-            Driver { keeper, stats, files, offer, events, work, fetch, callers, calls }
-                .run(replica.into())
-                .boxed()
+        let driver = Driver {
+            keeper: keeper.clone(),
+            stats,
+            files,
+            offer,
+            events,
+            work,
+            fetch,
+            callers,
+            calls,
         };
-        Self {
-            fleet,
-            memory,
-            offer: offered,
-            events: sender,
-            start: Mutex::new(Some(Box::new(start))),
-        }
-    }
-
-    /// Keeps the feed from now on.
-    pub async fn keep_level(self: Arc<Self>) {
-        let start = self.start.lock().expect("nothing panics with it").take();
-        start.expect("it is called once")(self).await
-    }
-
-    /// A number that is higher for a much later feed, if its disk has any.
-    pub fn stored_origin(&self) -> Option<u64> {
-        let stored = self.standing().stored;
-        (stored != Default::default()).then_some(stored.origin)
+        (keeper, driver.run(replica.into()).boxed())
     }
 
     /// What it tells other edges.
@@ -123,6 +112,11 @@ impl Keeper {
         let (caller, answer) = oneshot::channel();
         self.events.send(Event::Update(update, caller)).await.ok();
         answer.await.unwrap_or(Err(FeedError::NotLeader))
+    }
+
+    /// The ticket of a command that begins now, if the leader gives any. A quorum read must come first.
+    pub async fn ticket(&self) -> Result<Option<Ticket>, FeedError> {
+        Ok(if self.fleet.feed_view().allows_feed { self.lead().await?.ticket } else { None })
     }
 
     /// A feed with every update that was confirmed before the call, and with no other. A quorum read must come first.

@@ -5,19 +5,26 @@ use std::net::IpAddr;
 use futures_util::FutureExt;
 use quinn::{RecvStream, SendStream};
 use tidecast_fleet::Format;
-use tidecast_fleet::feed::{Confirmed, FeedError, FeedKind, Update};
+use tidecast_fleet::feed::{Confirmed, FeedError, FeedKind, Ticket, Update};
 use tidecast_wire::network_map::Addresses;
 use tokio::task::spawn_blocking;
 
 use super::{Server, agreed, refused, reply};
-use crate::admin::protocol::{Answer, Done, Failure, Fed, Placed};
+use crate::admin::protocol::{Answer, Done, Failure, Fed, Placed, Ticketed};
 use crate::feed::receive_table;
 
 impl Server {
+    pub(super) async fn feed_ticket(&self) -> Answer<Ticketed> {
+        agreed(self.fleet.catch_up().boxed()).await?;
+        Ok(Ticketed { ticket: self.feed.ticket().await.map_err(failure)? })
+    }
+
     /// Only the leader takes an update, so that two at once don't undo each other.
     pub(super) async fn take_feed(
         &self,
-        (kind, bytes): (FeedKind, u64),
+        kind: FeedKind,
+        bytes: u64,
+        ticket: Option<Ticket>,
         send: &mut SendStream,
         receive: &mut RecvStream,
     ) -> Answer<Fed> {
@@ -27,8 +34,8 @@ impl Server {
             return Err(Failure::NotNow(FeedError::NotLeader.to_string()));
         }
         self.feed.check_room(kind, bytes).map_err(failure)?;
-        // An update must not count as later than its arrival.
-        let ticket = self.feed.standing().lead.and_then(|it| it.ticket);
+        // A command of 0.7 brings no ticket, and must still not count as later than its arrival.
+        let ticket = ticket.or_else(|| self.feed.standing().lead?.ticket);
         reply(send, Ok(Done {})).await;
         let table = receive_table(receive, bytes).await.map_err(failure)?.into();
         let outcome = tokio::select! {
@@ -36,7 +43,9 @@ impl Server {
             _ = send.stopped() => Err(FeedError::Transfer("its command has gone".into())),
         };
         match outcome {
-            Ok(Confirmed { prefixes, lacking, .. }) => Ok(Fed { prefixes, lacking }),
+            Ok(Confirmed { version, lineage, prefixes, lacking }) => {
+                Ok(Fed { prefixes, lacking, version: Some(version), lineage })
+            }
             // A stream outlasts full disks, as it does any other outage.
             Err(error @ FeedError::NotStored(_)) if kind == FeedKind::Whole => Err(refused(error)),
             Err(error) => Err(failure(error)),
@@ -57,6 +66,7 @@ impl Server {
 fn failure(error: FeedError) -> Failure {
     match error {
         FeedError::TooMany | FeedError::NoRoom => refused(error),
+        FeedError::Overtaken => Failure::Overtaken(error.to_string()),
         _ => Failure::NotNow(error.to_string()),
     }
 }

@@ -32,7 +32,7 @@ use super::repeaters::Repeaters;
 use super::{EdgeReport, TitleStatus, VERSION};
 use crate::Stats;
 use crate::download_log::DownloadLog;
-use crate::feed::Keeper;
+use crate::feed::{FeedReport, Keeper};
 use crate::totals::{self, finished, finished_file};
 
 mod archive;
@@ -73,7 +73,8 @@ pub async fn serve(
     let EdgeConfig { provider, channels, console_address, .. } = config;
     let (mtu, groups) = (channels.mtu, channels.group_range(console_address.ip()));
     let memory = crate::memory::of_edge(config.threads);
-    let feed = Keeper::open(fleet.clone(), stats.clone(), &config.data_dir, memory).await.into();
+    let (feed, keep_feed) =
+        Keeper::open(fleet.clone(), stats.clone(), &config.data_dir, memory).await;
     let server = Arc::new(Server {
         feed,
         download_log: DownloadLog::new(&config.data_dir, fleet.clone(), stats.clone()).into(),
@@ -94,7 +95,7 @@ pub async fn serve(
     });
     let mut tasks = JoinSet::new();
     tasks.spawn(server.clone().seed_log());
-    tasks.spawn(server.feed.clone().keep_level());
+    tasks.spawn(keep_feed);
     tasks.spawn(server.download_log.clone().keep());
     tasks.spawn(server.clone().keep_indexes());
     tasks.spawn(server.clone().show_loss());
@@ -200,7 +201,8 @@ impl Server {
                 let draining = *self.drain.borrow();
                 let mut edge = EdgeReport::gather(fleet, &self.store, &self.stats, draining);
                 edge.last_minute = self.samples.last_minute(&edge.stats);
-                let edge = EdgeReport { feed: self.feed.stored_origin(), ..edge };
+                let feed = FeedReport::of(self.feed.standing());
+                let edge = EdgeReport { feed: feed.origin(), feed_state: Some(feed), ..edge };
                 let mut rates = if links { self.stats.link_rates() } else { Vec::new() };
                 let mut links = if links {
                     self.stats.link_statuses(&self.stats.outcomes())
@@ -289,8 +291,9 @@ impl Server {
             Request::SetNetwork { stamp, map } => {
                 confirm(send, self.edit(stamp, Edit::SetNetwork(map))).await
             }
-            Request::Feed { kind, bytes } => {
-                let fed = self.take_feed((kind, bytes), send, receive).await;
+            Request::FeedTicket {} => reply(send, self.feed_ticket().await).await,
+            Request::Feed { kind, bytes, ticket } => {
+                let fed = self.take_feed(kind, bytes, ticket, send, receive).await;
                 reply(send, fed).await
             }
             Request::Log { title } => self.send_log(title, send).await,
