@@ -4,7 +4,7 @@
 2. Lose edges 0 and 1, bring the archive and edge 2 back, and go on without the two.
    First try that from a copy of the folder in which a bit of `history` has flipped instead.
 
-Expected: the title stays withdrawn, or the command says that the file is damaged.
+Expected: the copy is refused, and the title stays withdrawn.
 """
 
 from pathlib import Path
@@ -36,7 +36,7 @@ def case(lab):
     if not CONTROL and "other/history is damaged" not in lab.run("continue-without", "--fleet", "other", 0, 1).text:
         return True, "a damaged copy of the history hides the bans that follow it"
     if kept.name in lab.run("continue-without", "--fleet", "fleet", 0, 1).text:
-        return False, "the operator is told"
+        return True, "the operator is told to repeat the ban"
     need(until(lambda: lab.gets("game"), 30), "edge 2 does not serve")
     is_served = lab.gets("recalled")
     return is_served, f"the withdrawn title is {'' if is_served else 'not '}served"

@@ -61,9 +61,10 @@ pub(super) async fn compare(
     new.extend((!waiting.is_empty()).then(|| format!("{slot} {}\n", waiting.join(" "))));
     if can_keep && new.is_empty() && old.is_some() {
         // If it stays, it only adds nothing.
-        fs::remove_file(file(fleet)).ok();
+        fs::remove_file(file(fleet)).and_then(|()| fs::remove_file(spare(fleet))).ok();
     } else if can_keep && !new.is_empty() && old.as_ref() != Some(&new) {
-        write_private(&file(fleet), &format!("{}\n{new}", blake3::hash(new.as_bytes())))?;
+        let text = format!("{}\n{new}", blake3::hash(new.as_bytes()));
+        [file(fleet), spare(fleet)].iter().try_for_each(|path| write_private(path, &text))?;
     }
     let mut named = Vec::from_iter(lost.iter().take(MOST_NAMED).cloned());
     named
@@ -143,13 +144,50 @@ fn read(fleet: &FleetDir) -> Result<Option<String>, Error> {
             return Err(Error::Refused(format!("can't read {}: {error}", file(fleet).display())));
         }
     };
-    let text = String::from_utf8_lossy(&bytes);
-    let is_whole =
-        |(hash, lines): &(&str, &str)| *hash == blake3::hash(lines.as_bytes()).to_string();
-    Ok(text.split_once('\n').filter(is_whole).map(|(_, lines)| lines.into()))
+    Ok(whole_lines(&bytes).or_else(|| mended(&bytes, &fs::read(spare(fleet)).ok()?)))
+}
+
+fn whole_lines(bytes: &[u8]) -> Option<String> {
+    let (hash, lines) = str::from_utf8(bytes).ok()?.split_once('\n')?;
+    (hash == blake3::hash(lines.as_bytes()).to_string()).then(|| lines.into())
+}
+
+/// The spare's lines, if the hash or the lines of the damaged file show that it had the same. An older spare lacks bans.
+fn mended(damaged: &[u8], spare: &[u8]) -> Option<String> {
+    let lines = whole_lines(spare)?;
+    let hash = &spare[..2 * blake3::OUT_LEN];
+    let has_lines = damaged.len() == spare.len() && damaged.ends_with(lines.as_bytes());
+    (damaged.starts_with(hash) || has_lines).then_some(lines)
+}
+
+fn spare(fleet: &FleetDir) -> PathBuf {
+    file(fleet).with_extension("spare")
 }
 
 /// Its first line is the hash of the others, each of which has a slot, and the sealed entries after it in hex.
 fn file(fleet: &FleetDir) -> PathBuf {
     fleet.path().join("history-unconfirmed")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn file_of(lines: &str) -> Vec<u8> {
+        format!("{}\n{lines}", blake3::hash(lines.as_bytes())).into()
+    }
+
+    #[test]
+    fn a_spare_mends_any_flipped_bit_unless_it_is_older_than_the_file() {
+        let lines = "4 abcd\n7 ef01 2345\n";
+        let (file, older) = (file_of(lines), file_of("4 abcd\n"));
+        for at in 0..file.len() {
+            let mut damaged = file.clone();
+            damaged[at] ^= 1;
+            assert_eq!(whole_lines(&damaged), None);
+            assert_eq!(mended(&damaged, &file).as_deref(), Some(lines), "byte {at}");
+            assert_eq!(mended(&damaged, &older), None, "byte {at}");
+        }
+        assert_eq!(mended(&file[..70], &file).as_deref(), Some(lines));
+    }
 }
