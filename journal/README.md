@@ -171,6 +171,8 @@ Where an entry cites *the study*, it means a one-off trial of 0.6 that led to th
 | [Agreeing on a format](agreeing-on-a-format.md) | How does a release add an edit or a field to the history, while edges are upgraded one at a time? |
 | [A map's differences, and checkpoints](maps-and-checkpoints.md) | How does a map of 200,000 links change every night, and slow no start or command? |
 | [Addresses as a feed](address-feed.md) | How do edges know the links of ten million prefixes that change all day? |
+| [The feed by terms](feed-by-terms.md) | Which version of the feed stands after a crash, a pause or a lost disk? |
+| [Releases wait for a read](releases-wait-for-a-read.md) | When may an edge make a timed release? |
 | [Outlasting the archive's site](outlasting-the-archives-site.md) | When can a fleet take a restarted edge back without its archive? |
 | [Snapshots](snapshots.md) | How does an edge learn that its machine was restored or cloned? |
 | [Simulating the fleet](simulating-the-fleet.md) | What did the seeds find, and what became of the old fault tests? |
@@ -208,6 +210,7 @@ Where an entry cites *the study*, it means a one-off trial of 0.6 that led to th
 | [Identities](identities.md) | When are two spellings the same console? |
 | [Revocation list](revocation-list.md) | How does the catalogue hold a million revoked consoles? |
 | [Certificates](certificates.md) | How are certificates renewed and revoked? |
+| [The search for keys, in layers](search-for-keys-in-layers.md) | How is a key found under any mix of encodings? |
 
 ## Structure and testing
 
@@ -242,6 +245,7 @@ Where an entry cites *the study*, it means a one-off trial of 0.6 that led to th
 | [The checks as a graph](checks-as-a-graph.md) | What does each check cost, and how do they share the cores without upsetting timed tests? |
 | [Flaky tests](flaky-tests.md) | Why did tests fail by chance? |
 | [Loosened tests](loosened-tests.md) | Which bounds were moved to land a change? |
+| [Dependable CI](dependable-ci.md) | How do a thousand timed tests share one machine? |
 | [Faults from outside](faults-from-outside.md) | What did ICMP, a new interface, a signal and a bad token break? |
 | [Baseline](baseline.md) | Which early commit are timings compared with? |
 | [Contradictions](contradictions.md) | What became of each disagreement between the documents |
