@@ -10,7 +10,8 @@ libfuzzer_sys::fuzz_target!(|input: (Vec<Edit<'_>>, &[u8])| {
     let key = SealingKey::new([1; 32], Default::default(), (0, 0));
     let [console, name] = ["console", "title"].map(|it| it.parse().unwrap());
     let (title, token_key, lapses, max_channels, branch, other_branches) = Default::default();
-    let terms = Terms { console, name, title, token_key, lapses, max_channels, branch, other_branches };
+    let terms =
+        Terms { console, name, title, token_key, lapses, max_channels, branch, other_branches };
     // A holder can seal whatever it likes.
     let (download, serial, age, channel, messages) = Default::default();
     let usual = Ask { download, serial, age, errand: Errand::Join, channel, messages };
