@@ -33,6 +33,7 @@ use crate::access::Credentials;
 use crate::demand::ClientName;
 use crate::limit::Limit;
 use crate::memory::WINDOW;
+use crate::names::PATIENCE;
 use crate::object::{Lease, Reader, State};
 use crate::pace::Pace;
 use crate::problem::Problem;
@@ -140,6 +141,9 @@ pub(crate) struct Writer {
     has_begun: bool,
     /// Whether the fleet's word that let its head go has yet to be used for a chunk.
     is_just_admitted: bool,
+    /// Whether it waits for a refused token's renewal. It does once it has sent a byte, and a slice
+    /// always does, since its refusal would cut a cache's client off.
+    awaits_renewals: bool,
     /// When it may next try the store, unless that has failed it.
     store_retry: Option<Instant>,
 }
@@ -202,6 +206,7 @@ impl Writer {
             last_sent,
             has_begun: false,
             is_just_admitted: false,
+            awaits_renewals: is_slice,
             store_retry: Some(now + STORE_RETRY),
         };
         (writer, Body::Stream(body))
@@ -417,7 +422,8 @@ impl Writer {
             }
             let room = timeout_at(next_look, self.chunks.clone().reserve_owned()).await;
             if !std::mem::take(&mut self.is_just_admitted) {
-                let allowed = self.gateway.names.allow(&self.credentials, self.layout, None);
+                let by = (!self.awaits_renewals).then(|| Instant::now() + PATIENCE);
+                let allowed = self.gateway.names.allow(&self.credentials, self.layout, by);
                 allowed.await.map_err(Cut::Refused)?;
             }
             if let Ok(room) = room {
@@ -436,7 +442,7 @@ impl Writer {
             _ => (Instant::now(), 0),
         });
         room.send(Bytes::from_owner(Unwritten { bytes, _open: self.unwritten.subscribe() }));
-        self.last_sent = Instant::now();
+        (self.last_sent, self.awaits_renewals) = (Instant::now(), true);
     }
 }
 

@@ -106,7 +106,7 @@ impl Names {
         }
     }
 
-    /// Waits until a response may go on sending `layout`. One whose head is yet to go, and is due `by`
+    /// Waits until a response may go on sending `layout`. One whose first byte is yet to go, and is due `by`
     /// some time, waits no longer than that, and for no renewal.
     pub async fn allow(
         self: &Arc<Self>,
