@@ -796,7 +796,8 @@ tidecast_status tidecast_receiver_add_edge(struct tidecast_receiver *receiver,
 
 // Says, after `OPEN`, that you hold a block of a title with this hash and this `block_length`, which
 // differs between providers. It is taken on trust.
-tidecast_status tidecast_receiver_hold_block(struct tidecast_receiver *receiver, uint32_t block);
+tidecast_status tidecast_receiver_hold_block(struct tidecast_receiver *receiver,
+                                             uint32_t block);
 
 // Passes in, after `OPEN`, a row that an earlier receiver had you keep. One that is damaged or of
 // another title is ignored.
