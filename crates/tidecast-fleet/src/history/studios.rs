@@ -1,7 +1,7 @@
 //! No two of the history's studios would own one name.
 //!
 //! A studio's title names it, and so adds it too. A title that returns from a lost history thus brings its studio back,
-//! in place of any that has been given its names and has published nothing.
+//! in place of any that has been given its names and has no title under them.
 
 use std::sync::Arc;
 
@@ -36,7 +36,12 @@ impl State {
         if self.has_by_name(studio) {
             return Ok(());
         }
-        self.check_studio_in_place_of(studio, &Vec::from_iter(self.studios.keys().copied()))
+        // An admin's title names no studio, and is meant for the one that has its name.
+        let would_take_from = |other: &Studio| {
+            self.catalogue.titles.keys().any(|name| other.owns(name) && studio.owns(name))
+        };
+        let unused = self.studios.values().filter(|other| !would_take_from(other));
+        self.check_studio_in_place_of(studio, &Vec::from_iter(unused.map(|it| it.id)))
     }
 
     /// Whether it has a studio that is known by this one's name alone, as the operator has said that there is no other.
@@ -154,6 +159,18 @@ mod tests {
         let mut fleet = Fleet::new();
         fleet.edit(Edit::Publish(name("hawk-1"), title_of(Some(&hawk), "hawk-1")));
         bring_back(&fleet).unwrap_err();
+    }
+
+    #[test]
+    fn a_studio_that_returns_gets_no_title_that_an_admin_published_for_its_rival() {
+        let [hawk, forge] = ["hawk", "hawk-forge"].map(Studio::without_id);
+        for (published, returns) in [("hawk-forge-2", false), ("crow-1", true)] {
+            let mut fleet = Fleet::new();
+            add(&mut fleet, &forge, &[]).unwrap();
+            fleet.edit(Edit::Publish(name(published), title_of(None, published)));
+            let title = title_of(Some(&hawk), "hawk-1");
+            assert_eq!(fleet.committed.list_again(name("hawk-1"), title, 0, None).is_ok(), returns);
+        }
     }
 
     #[test]
