@@ -15,7 +15,7 @@ The rules are now a state machine with no I/O, in `tidecast-fleet/src/feed`. The
 | A new version type beside that of 0.7 | Two orders would have to agree all through a rolling upgrade. |
 | **The group's first epoch number and the term, packed into 0.7's three numbers** | Chosen. Epoch numbers already rise through a restore. Edges of 0.7 compare the same three numbers, so they follow a new leader unchanged, and the two files of prefixes keep their format. |
 
-A leader of 0.7, or a restore with clocks that went back, can leave a version that looks later than the present term. A leader that finds one makes a quorum read, which proves that no later term exists, and then numbers above it.
+A restore with clocks that went back can leave a version that looks later than the present term. A leader that finds one makes a quorum read, which proves that no later term exists, and then numbers above it.
 
 Edges make no promise to a leader, as they would in Paxos. The leader makes a quorum read after most voters have stored an update, so any later leader is elected after that and finds it.
 

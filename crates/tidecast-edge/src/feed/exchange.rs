@@ -78,7 +78,8 @@ impl Keeper {
         self.events.try_send(Event::Input(Input::Asked { edge, version, confirmed })).ok();
         let (standing, Delivery { is_from_base, steps, redo, .. }) = {
             let offer = self.offer.borrow();
-            let is_wanted = fetches && version < offer.held.version;
+            let is_early = base.is_none() && offer.held.would_erase(edge, version);
+            let is_wanted = fetches && version < offer.held.version && !is_early;
             let delivery = is_wanted.then(|| offer.held.delivery(Have { version, base, gap }));
             (offer.standing(tidecast_net::now()), delivery.unwrap_or_default())
         };

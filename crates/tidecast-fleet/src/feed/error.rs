@@ -18,7 +18,7 @@ pub enum FeedError {
     #[error("most voters can't store the feed: {0}")]
     NotStored(String),
     #[error(
-        "disks were lost, so the feed may lack changes that only {} can have. Start what is down, or send the whole feed again",
+        "too few disks can vouch for the feed, so it may lack changes that only {} can have. Start what is down, or send the whole feed again",
         edge_list(.0)
     )]
     InDoubt(Vec<EdgeId>),

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use tidecast_wire::ids::EdgeId;
 use tidecast_wire::network_map::{AddressTable, Feed, MAX_FED_PREFIXES};
 
 use super::error::FeedError;
@@ -96,6 +97,11 @@ impl Held {
     pub(super) fn have(&self) -> Have {
         let gap = self.label.gap.as_ref().map(|gap| gap.began);
         Have { version: self.version, base: Some(self.base_version), gap }
+    }
+
+    /// Whether an edge of 0.7 with this version must not be given the feed yet. It would not keep its copy for the gap.
+    pub fn would_erase(&self, edge: EdgeId, version: Version) -> bool {
+        self.label.gap.as_ref().is_some_and(|gap| gap.awaits(edge, version, &Label::bare(version)))
     }
 
     /// What brings an edge with an earlier version to this one.

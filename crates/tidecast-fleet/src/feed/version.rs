@@ -5,9 +5,11 @@ use tidecast_wire::time::Time;
 
 /// Version 0.7 numbers feeds by the milliseconds since 1970, which stay below this.
 const FIRST_ORIGIN: u64 = 1 << 62;
-const GROUP_SHIFT: u32 = 22;
-/// A term has room for eight years of updates, at one a second.
-const TERM_SHIFT: u32 = 28;
+const GROUP_SHIFT: u32 = 28;
+/// Leaders of 0.7 go on from a term's number, and have room for 65,536 updates before the next term's.
+const TERM_SHIFT: u32 = 16;
+/// The bits of [`Version::random`] that are random.
+const RANDOM_BITS: u32 = 24;
 
 /// A term of a group, which has one leader at most. Later terms compare as greater.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -23,14 +25,14 @@ pub struct Term {
 /// Names one feed, and orders it among all others. The default is that of an edge which has never had one.
 ///
 /// Edges of 0.7 store and compare these fields too, so both builds agree on which feed is the later. A leader of 0.7
-/// makes a whole feed's `origin` from the last `number`, which is therefore never below its `origin`.
+/// adds one to `number`, and makes that a whole feed's `origin`. So a term starts both at the same value.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Version {
-    /// It stands for the group.
+    /// It stands for the group and the term.
     pub origin: u64,
-    /// It stands for the term, and a count within that.
+    /// Only a leader of 0.7 takes it above `origin`.
     pub number: u64,
-    /// It tells apart the feeds of a leader that was rolled back with its memory.
+    /// A count within the term, and then random bits for a leader that was rolled back with its memory.
     pub random: u64,
 }
 
@@ -55,13 +57,12 @@ impl Numbering {
         if let Some(present) = present.filter(|it| it.term == term && it.last >= latest) {
             return present;
         }
-        let opening_of = |origin: u64| {
-            let number = origin.saturating_add(term.number << TERM_SHIFT);
-            Version { origin, number, random: 0 }
-        };
-        let own = opening_of(latest.origin.max(FIRST_ORIGIN | term.group << GROUP_SHIFT));
-        // A restore with clocks that went back, or a leader of 0.7, can leave a feed that seems to be of a later term.
-        let opening = if own > latest { own } else { opening_of(latest.origin.saturating_add(1)) };
+        let after = |origin: u64| origin.saturating_add(term.number << TERM_SHIFT);
+        let own = after(FIRST_ORIGIN | term.group << GROUP_SHIFT);
+        // A restore with clocks that went back can leave a feed that seems to be of a later term.
+        let highest = latest.origin.max(latest.number);
+        let origin = if own > highest { own } else { after(highest) };
+        let opening = Version { origin, number: origin, random: 0 };
         Self { term, opening, last: opening }
     }
 
@@ -71,13 +72,14 @@ impl Numbering {
     }
 
     pub fn next(&mut self, random: u64) -> Version {
-        self.last = Version { number: self.last.number.saturating_add(1), random, ..self.last };
+        let boundary = self.boundary();
+        self.last = Version { random: boundary.random | random >> (64 - RANDOM_BITS), ..boundary };
         self.last
     }
 
     /// It is above the versions so far, and below all that follow.
     pub fn boundary(&self) -> Version {
-        Version { number: self.last.number.saturating_add(1), random: 0, ..self.last }
+        Version { random: ((self.last.random >> RANDOM_BITS) + 1) << RANDOM_BITS, ..self.last }
     }
 
     pub fn ticket(&self, now: Time) -> Ticket {
@@ -86,9 +88,9 @@ impl Numbering {
 }
 
 impl Version {
-    /// The name of a step on the way to this version. It ranks below every feed that an edge holds.
+    /// The name of a step on the way to this version. No edge ever holds it.
     pub(super) fn step(self, index: usize) -> Self {
-        Self { origin: 0, number: 1 + index as u64, random: self.random }
+        Self { origin: 1 + index as u64, ..self }
     }
 }
 
@@ -106,6 +108,14 @@ mod tests {
         let mut busy = Numbering::above(Version::default(), term(100, 7), None);
         let stray = (0..100_000).map(|_| busy.next(u64::MAX)).last().unwrap();
         assert!(first_of(term(100, 8)) > stray && first_of(term(101, 1)) > stray);
+    }
+
+    #[test]
+    fn so_it_does_a_whole_feed_that_a_leader_of_0_7_has_made_in_between() {
+        let first_of = |term| Numbering::above(Version::default(), term, None).next(0);
+        let number = first_of(term(100, 7)).number + 5000;
+        let whole = Version { origin: number, number, random: u64::MAX };
+        assert!(first_of(term(100, 9)) > whole && first_of(term(101, 1)) > whole);
     }
 
     #[test]
