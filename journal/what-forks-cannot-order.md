@@ -10,6 +10,10 @@ connect them. If those disagree or were set back, take two runs that differ only
 A counter in the operator's folder would order the commands of one folder, but not those of two admins, nor of a folder that was restored too. Letting the ban always win was tried with bug 1400, and undid confirmed grants.
 Commands and histories of 0.6 stored no time at all, and nothing can supply one afterwards.
 
+One part of this can be mended, and is still open. An entry has one time for all its grants, so an old grant lets a returning ban undo a new one in the same entry. We had the leader put grants in one entry only if their commands began
+within 2 s of each other, and a directed test in the simulation passed with that. But it changes the entries of existing seeds. The search in `a_founder_that_asks_only_the_edges_of_its_history_loses_a_change` then found no seed in
+four minutes, so the change was left out until that check has a case of its own.
+
 ## A clone whose archive is slow
 
 A clone of the whole fleet, on a network of its own, shares nothing with the real fleet but the archive. Until the archive answers, the clone sees just what the real fleet sees when its archive is slow or down, and the fleet
