@@ -41,15 +41,19 @@ These are the seconds of a `publish` that is refused for a key at the file's end
 
 | Input | 0.7 | Now | CPU in 0.7 | CPU now |
 |---|---|---|---|---|
-| 1 GB of random bytes | 0.53 to 0.61 | 0.44 to 0.55 | 0.94 to 1.07 | 0.82 to 0.88 |
-| 200 MB of shared libraries | 0.21 to 0.25 | 2.36 to 3.00 | 0.38 to 0.42 | 3.07 to 3.84 |
-| 28 MB of Rust and Python | 0.05 to 0.07 | 0.36 to 0.47 | 0.05 | 0.62 to 0.68 |
-| 13 MB of SHA-256 hashes | 0.32 to 0.35 | 0.37 to 0.40 | 0.31 to 0.33 | 0.35 to 0.38 |
-| 50 MB of base64 | 0.28 to 0.36 | 0.59 to 0.66 | 0.40 to 0.43 | 0.82 to 0.93 |
-| 29 MB of decimal numbers | 0.03 to 0.05 | 0.15 to 0.16 | 0.04 | 0.19 to 0.23 |
+| 1 GB of random bytes | 0.49 to 0.66 | 0.35 to 0.41 | 0.82 to 0.96 | 0.65 to 0.76 |
+| 200 MB of shared libraries | 0.20 to 0.23 | 0.46 to 0.50 | 0.33 to 0.40 | 0.80 to 0.86 |
+| 28 MB of Rust and Python | 0.03 to 0.05 | 0.32 to 0.42 | 0.04 to 0.05 | 0.51 to 0.64 |
+| 13 MB of SHA-256 hashes | 0.28 to 0.30 | 0.28 to 0.29 | 0.28 to 0.29 | 0.28 to 0.29 |
+| 50 MB of base64 | 0.24 to 0.32 | 0.46 to 0.52 | 0.35 to 0.42 | 0.70 to 0.80 |
+| 29 MB of decimal numbers | 0.03 | 0.10 to 0.11 | 0.03 to 0.04 | 0.16 to 0.19 |
 
-The first version was much slower on real files: 4.2 s of CPU for the libraries, and 0.95 s for the source code. Random bytes hid that. In the libraries, tables of numbers passed for LZMA headers, so an unusual header must now be followed by bytes with few zeros. In the source code, the time went to splitting all text into words, so a pass with few branches now picks the stretches that could hold base64 or hex.
+In two earlier rounds the random GB took 0.41 to 0.55 s, against 0.50 to 0.61. Source code is the worst loss, about tenfold, since it is searched again for each layer of escapes and has many long names.
+
+Random bytes hid two faults of the first version, which took 4.2 s of CPU for the libraries and 0.95 s for the source code. In the source code, the time went to splitting all text into words, so a pass with few branches now picks the stretches that could hold base64 or hex. For the libraries I first blamed tables that pass for LZMA headers. A stricter test of those saved only a fifth.
+
+A count of the decoders by depth showed the real cause: 280,000 false starts of zlib, most of them five or more layers down. A false stored block gives its bytes as they are, with the same false starts in them, and eight layers multiplied that. A table of 448 bytes could even use up the allowance, and was refused. So at most three of the eight layers may be forms with no sure magic number, as in 0.7. `a_table_that_looks_like_zlib_inside_itself_is_published` guards that.
 
 ## What no search can find
 
-A key under encryption looks like random bytes to anyone without the password, so there is no fix for that part of the older known issue. Deflate and LZMA with no header could start at any byte, and to try each took a minute for a GB ([bug 1461](bugs/bug-1461-search-for-keys-was-slow.md)). They are now tried at the start of every file, stream, decoded text and stored ZIP entry. Text is decoded a MiB at a time, so a longer compressed stream in base64 is opened only that far. That could be mended by a decoder of text that streams.
+A key under encryption looks like random bytes to anyone without the password, so there is no fix for that part of the older known issue. Deflate and LZMA with no header could start at any byte, and to try each took a minute for a GB ([bug 1461](bugs/bug-1461-search-for-keys-was-slow.md)). They are now tried at the start of every file, stream, decoded text and stored ZIP entry, unless that lies in zlib, LZMA or bare deflate and so may itself be a false start. Text is decoded a MiB at a time, so a longer compressed stream in base64 is opened only that far. That could be mended by a decoder of text that streams.

@@ -4,7 +4,7 @@
 
 **Cause.** LZMA has no magic number, and the search took its usual byte of settings for one. An inner stream was read from the outer one's current chunk alone. Forms with no header were tried only at a file's first byte.
 
-**Fix.** Any valid settings are tried at the start of a file or a stream, and anywhere else if a whole `.lzma` header is there. An inner stream is [read to its end](../search-for-keys-in-layers.md#streams-inside-streams). Forms with no header are tried at the start of every stream, and bare deflate at that of a stored ZIP entry too.
+**Fix.** Any valid settings are tried at the start of a file or a stream, and anywhere else if a whole `.lzma` header is there. An inner stream is [read to its end](../search-for-keys-in-layers.md#streams-inside-streams). Forms with no header are tried at the start of every stream that has a sure magic number, and bare deflate at that of a stored ZIP entry too.
 
 **Cost.** An archive of compressed files now takes as long as it takes to unpack them all.
 

@@ -9,6 +9,7 @@ mod one_edge;
 pub use consoles::Ban;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
@@ -33,8 +34,8 @@ use super::link::{
 };
 use super::maintenance::Locks;
 use super::protocol::{
-    Branches, Detail, Done, Failure, Given, Head, Network, Passed, Prepared, Recognised, Report,
-    Request, Studios, TimeOfDay, Titles, TrustedKeys,
+    Branches, Detail, Done, Excerpt, Failure, Given, Head, MAX_EXCERPT_BYTES, Network, Passed,
+    Prepared, Recognised, Report, Request, Studios, TimeOfDay, Titles, TrustedKeys,
 };
 use super::roster::Roster;
 use super::{
@@ -249,6 +250,20 @@ impl Client {
         let (name, length) = (title.name.clone(), title.bytes);
         let Prepared { index, .. } = self.ask(Request::Prepare { name, length, channels: None })?;
         Ok(index.map(Vec::from))
+    }
+
+    /// A range of a title that may still wait for the archive, a part at a time. Only the edge proves these bytes.
+    pub fn read_committed(
+        &self,
+        name: &Name,
+        range: Range<u64>,
+    ) -> impl Iterator<Item = Result<Vec<u8>, Error>> {
+        let end = range.end;
+        range.step_by(MAX_EXCERPT_BYTES as usize).map(move |start| {
+            let range = start..end.min(start + MAX_EXCERPT_BYTES);
+            self.ask(Request::Read { name: name.clone(), range })
+                .map(|Excerpt { bytes }| bytes.into())
+        })
     }
 
     /// Publishes an object that one edge at least has, as after [`tidecast_store::import`].

@@ -116,6 +116,8 @@ pub(super) enum Request {
     AddStudio { stamp: Stamp, studio: Studio, in_place_of: Vec<StudioId> },
     /// [`Prepared`].
     Prepare { name: Name, length: u64, channels: Option<u32> },
+    /// [`Excerpt`]. The title may wait for the archive.
+    Read { name: Name, range: Range<u64> },
     /// `CopyState`, again at each change. The edge fills or checks the object, and keeps it until
     /// the stream ends or the log lists the name. The name and the caller say whose copy that is.
     Hold { name: Name, layout: Layout },
@@ -369,6 +371,15 @@ pub(super) struct Studios {
     pub studios: Vec<Studio>,
     /// How many titles were listed before the history could record studios.
     pub titles_before: u32,
+}
+
+/// The most that one [`Request::Read`] may ask for.
+pub(super) const MAX_EXCERPT_BYTES: u64 = 8 << 20;
+
+/// Some bytes of a title.
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) struct Excerpt {
+    pub bytes: Bytes,
 }
 
 /// What a publish needs to know before it reads the file.

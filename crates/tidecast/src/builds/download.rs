@@ -13,7 +13,7 @@ use tidecast_console::{
     BlockSet, Download, Error, Event, Layout, Name, ObjectId, Options, ProvenBlock, Refusal, Sink,
     SinkError,
 };
-use tidecast_edge::admin::Client;
+use tidecast_edge::admin::{self, Client};
 use tidecast_fabric::FabricSockets;
 use tidecast_trust::FleetDir;
 
@@ -61,6 +61,30 @@ pub fn fetch(
         Error::Cancelled => refusal.map_or_else(|| anyhow!("no edge sends anything"), Into::into),
         error => error.into(),
     })
+}
+
+/// The same for a title that waits for the archive, which no console may have yet.
+pub fn fetch_committed(
+    (fleet, client): (&FleetDir, &Client),
+    (name, object): (Name, ObjectId),
+    ranges: &[Range<u64>],
+    file: &File,
+) -> Result<()> {
+    let joined =
+        ranges.chunk_by(|a, b| a.end == b.start).map(|run| run[0].start..run[run.len() - 1].end);
+    let mut end = 0;
+    for bytes in joined.flat_map(|range| client.read_committed(&name, range)) {
+        let bytes = match bytes {
+            // Edges of 0.7 lack the call, but the title may have been confirmed by now.
+            Err(admin::Error::Incompatible(_)) => {
+                return fetch((fleet, client), (name.clone(), object), ranges, file);
+            }
+            bytes => bytes?,
+        };
+        file.write_all_at(&bytes, end)?;
+        end += bytes.len() as u64;
+    }
+    Ok(())
 }
 
 struct RangeSink<'a> {

@@ -13,7 +13,7 @@ use anyhow::{Context, Result, bail, ensure};
 use tidecast_builds::{
     Build, BuildId, Contents, Gatherer, Index, Part, Patch, Product, Report, Titles,
 };
-use tidecast_console::Name;
+use tidecast_console::{Name, ObjectId};
 use tidecast_edge::admin::{self, Client, TitleStatus};
 use tidecast_trust::FleetDir;
 use tidecast_wire::catalogue::Branch;
@@ -30,8 +30,9 @@ pub const NEWEST: usize = 3;
 pub struct Shelf<'a> {
     fleet: FleetDir,
     client: &'a Client,
-    /// As edges serve them.
+    /// As edges serve them, or will once the archive has those that are `waiting`.
     titles: Vec<TitleStatus>,
+    waiting: HashSet<Name>,
     /// With the changes that wait for the archive, in order of name.
     committed: Vec<TitleStatus>,
     studios: Studios,
@@ -73,11 +74,20 @@ impl<'a> Shelf<'a> {
         (name, stated): (&Name, &Product),
         spool: &Path,
     ) -> Result<Self> {
-        let (titles, committed) = (client.list()?, client.committed_titles(None)?);
+        let (mut titles, committed) = (client.list()?, client.committed_titles(None)?);
+        let up = |titles: &[TitleStatus]| {
+            HashSet::<_>::from_iter(
+                titles.iter().filter(|it| !it.withdrawn).map(|it| it.name.clone()),
+            )
+        };
+        let waiting = &up(&committed) - &up(&titles);
+        titles.retain(|title| !waiting.contains(&title.name));
+        titles.extend(committed.iter().filter(|title| waiting.contains(&title.name)).cloned());
         let (studios, now) =
             (Studios::known_to(&fleet, client)?, seconds(client.time_of_day()?.earliest));
         let (product, spool) = (stated.clone(), spool.into());
-        let mut shelf = Self { fleet, client, titles, committed, studios, product, now, spool };
+        let mut shelf =
+            Self { fleet, client, titles, waiting, committed, studios, product, now, spool };
         if shelf.committed.iter().all(|title| title.product.is_none()) {
             shelf.read_products();
         }
@@ -367,9 +377,15 @@ impl<'a> Shelf<'a> {
         let (mut file, whole) = (tempfile::tempfile_in(&self.spool)?, 0..title.bytes);
         let (named, mut bytes) =
             ((title.name.clone(), title.object.parse().map_err(anyhow::Error::msg)?), Vec::new());
-        download::fetch((&self.fleet, self.client), named, &[whole], &file)?;
+        self.download(named, &[whole], &file)?;
         file.read_to_end(&mut bytes)?;
         Ok(Some(Index::decode(&bytes)?))
+    }
+
+    fn download(&self, title: (Name, ObjectId), ranges: &[Range<u64>], to: &File) -> Result<()> {
+        let is_waiting = self.waiting.contains(&title.0);
+        let fetch = if is_waiting { download::fetch_committed } else { download::fetch };
+        fetch((&self.fleet, self.client), title, ranges, to)
     }
 
     fn serves(&self, name: &Name) -> bool {
@@ -381,7 +397,7 @@ impl Titles for Shelf<'_> {
     type Error = anyhow::Error;
 
     fn fetch(&self, part: &Part, ranges: &[Range<u64>], to: &File) -> Result<()> {
-        download::fetch((&self.fleet, self.client), (part.name(), part.object), ranges, to)
+        self.download((part.name(), part.object), ranges, to)
     }
 
     fn has(&self, part: &Part) -> bool {

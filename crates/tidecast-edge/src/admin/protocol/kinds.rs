@@ -52,6 +52,7 @@ impl Request {
                 | Self::TokenKeys { .. }
                 | Self::IsByTokenKey { .. }
                 | Self::Prepare { .. }
+                | Self::Read { .. }
                 | Self::HasEdited { .. }
                 | Self::IsRevoked { .. }
                 | Self::Confirmed { .. }

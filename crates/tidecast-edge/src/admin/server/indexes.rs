@@ -3,10 +3,7 @@
 use std::collections::HashSet;
 use std::sync::Arc;
 
-use bytes::Bytes;
 use tidecast_fleet::{Edit, Error, Intent, Place, Stamp};
-use tidecast_store::StoredObject;
-use tidecast_wire::studio::CopyId;
 
 use super::{SEED_INTERVAL, Server};
 
@@ -55,12 +52,5 @@ impl Server {
                 refused_at = Some(self.fleet.committed().head);
             }
         }
-    }
-
-    pub(super) async fn read_whole(&self, id: CopyId) -> Option<Bytes> {
-        let copy: Arc<StoredObject> = self.store.object(&id)?;
-        let read = move |block| Some(copy.read(block, Vec::new()).ok()?.data().to_vec());
-        let all = move || (0..id.layout.blocks()).map(read).collect::<Option<Vec<_>>>();
-        Some(tokio::task::spawn_blocking(all).await.ok()??.concat().into())
     }
 }

@@ -45,6 +45,7 @@ mod indexes;
 mod losses;
 mod network;
 mod products;
+mod reads;
 mod studios;
 mod titles;
 mod token_keys;
@@ -324,6 +325,7 @@ impl Server {
             Request::Prepare { name, length, channels } => {
                 reply(send, self.prepare(name, length, channels).await).await;
             }
+            Request::Read { name, range } => reply(send, self.excerpt(&name, range).await).await,
             Request::Hold { name, layout } => {
                 let copy = self.copy_for(caller, Some(&name), layout);
                 tokio::select! {

@@ -36,6 +36,7 @@ pub(super) fn check_call(studio: &Studio, request: &Request) -> Answer<()> {
         | Request::Branches { .. }
         | Request::Pass { .. } => Ok(()),
         Request::Prepare { name, .. }
+        | Request::Read { name, .. }
         | Request::Hold { name, .. }
         | Request::Publish { name, .. }
         | Request::Reschedule { name, .. }
