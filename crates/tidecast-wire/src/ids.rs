@@ -162,6 +162,11 @@ impl Name {
             |it: &str| it.len() == PART_DIGITS && it.bytes().all(|b| b.is_ascii_hexdigit());
         self.0.rsplit_once(PART_MARK).filter(|(_, end)| is_hash(end)).map_or(&self.0, |it| it.0)
     }
+
+    /// The name up to its first digit. Versions up to 0.6 took builds with the same one for versions of one game.
+    pub fn stem(&self) -> &str {
+        self.0.split(|letter: char| letter.is_ascii_digit()).next().unwrap_or_default()
+    }
 }
 
 impl TryFrom<String> for Name {

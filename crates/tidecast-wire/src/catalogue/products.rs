@@ -99,7 +99,8 @@ impl Catalogue {
     }
 
     /// The builds with no product that a branch was rolled back from, and that are taken to be of its game. One
-    /// that a branch of another game has named too is left out, as it may have been here by a slip.
+    /// may have been here by a slip, so it is left out if a branch of another game has named it too, or if its name
+    /// is like none of the branch's builds.
     pub fn left_by_branch<'a>(
         &'a self,
         branch: &'a Name,
@@ -110,7 +111,8 @@ impl Catalogue {
         };
         self.products.named.get(branch).into_iter().flatten().filter(move |build| {
             let mut others = self.branches.keys().filter(|other| has_it(other, build));
-            self.product_of(build).is_none() && others.all(&is_same_game)
+            let is_alike = self.builds_of_branch(branch).any(|own| own.stem() == build.stem());
+            self.product_of(build).is_none() && is_alike && others.all(&is_same_game)
         })
     }
 

@@ -260,7 +260,8 @@ impl<'a> Shelf<'a> {
     fn series_before(&self, name: &Name, choices: &FolderOptions) -> Result<Vec<Known>> {
         let names_folder = choices.from.iter().any(|from| Path::new(from).is_dir());
         let may_follow = |other: &Name| match self.number(name) {
-            Some(own) => self.number(other) < Some(own) && stem_of_0_5(other) == stem_of_0_5(name),
+            // This only narrows the search for a lost index of 0.5, which must come out with the hash that it had.
+            Some(own) => self.number(other) < Some(own) && other.stem() == name.stem(),
             None => other != name && (names_folder || self.is_of_product(other)),
         };
         let alike = self.builds().filter(|title| may_follow(&title.name));
@@ -439,10 +440,4 @@ impl fmt::Display for Base {
             (None, local) => local.iter().try_for_each(|(path, _)| path.fmt(f)),
         }
     }
-}
-
-/// Version 0.5 picked its bases by their names up to the first digit. This only narrows the search for an index of
-/// its that is lost, which must come out with the hash that it had.
-fn stem_of_0_5(name: &Name) -> &str {
-    name.as_str().split(|letter: char| letter.is_ascii_digit()).next().unwrap_or_default()
 }

@@ -66,6 +66,19 @@ fn a_branch_stays_within_the_first_product_that_it_moves_to_and_gives_it_to_no_b
 }
 
 #[test]
+fn a_build_that_a_branch_has_left_is_not_taken_for_its_game_if_it_has_another_games_name() {
+    let mut fleet = Fleet::new();
+    for build in ["old2", "hawk-1"] {
+        fleet.publish(build, &[1], None);
+        fleet.set("live", build, 0);
+        fleet.set("live", "old", 0);
+    }
+    let (shown, live) = (fleet.shown(), name("live"));
+    let left = Vec::from_iter(shown.left_by_branch(&live, |_| true).map(Name::as_str));
+    assert!(left.contains(&"old2") && !left.contains(&"hawk-1"), "{left:?}");
+}
+
+#[test]
 fn no_gift_splits_a_branch_that_shares_a_build() {
     let mut fleet = Fleet::new();
     fleet.publish("trial", &[1], None);
