@@ -54,6 +54,14 @@ Random bytes hid two faults of the first version, which took 4.2 s of CPU for th
 
 A count of the decoders by depth showed the real cause: 280,000 false starts of zlib, most of them five or more layers down. A false stored block gives its bytes as they are, with the same false starts in them, and eight layers multiplied that. A table of 448 bytes could even use up the allowance, and was refused. So at most three of the eight layers may be forms with no sure magic number, as in 0.7. `a_table_that_looks_like_zlib_inside_itself_is_published` guards that.
 
+## What a second reader found
+
+- A shared library has many names of 43 letters near the word `key`, which is the length of 32 bytes in base64, and they could take all 32 places for bare keys. A word with too few capitals, small letters or changes between them is now taken for a name. One of nine or more short words still passes for random, so labelled hex now ranks above all base64.
+- With `-` as a digit for URLs, PEM in a diff that removes it could be missed, though 0.7 found it. Inside PEM it is no digit.
+- A quoted key lost its short last line if a certificate followed it, since a passage keeps only one. Each block of PEM now gets both guesses by itself. Quoted base64 with no dashes around it, and with other lines of its width close behind, can still be missed.
+- Text was charged in full for each alignment, so a file could be refused at a fifth of the stated bound. It is now charged a sixteenth.
+- The test of a quoted JWK undid the quotes itself. It now goes through the whole search.
+
 ## What no search can find
 
 A key under encryption looks like random bytes to anyone without the password, so there is no fix for that part of the older known issue. Deflate and LZMA with no header could start at any byte, and to try each took a minute for a GB ([bug 1461](bugs/bug-1461-search-for-keys-was-slow.md)). They are now tried at the start of every file, stream, decoded text and stored ZIP entry, unless that lies in zlib, LZMA or bare deflate and so may itself be a false start. Text is decoded a MiB at a time, so a longer compressed stream in base64 is opened only that far. That could be mended by a decoder of text that streams.

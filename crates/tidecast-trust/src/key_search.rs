@@ -90,11 +90,13 @@ impl KeySearch {
             Decoded::Bare { secret, standing } => {
                 self.note_secret(&secret, path);
                 match standing {
-                    Standing::Labelled => self.note_bare((standing, secret), path),
+                    Standing::LabelledHex | Standing::Labelled => {
+                        self.note_bare((standing, secret), path)
+                    }
                     Standing::Alone if unlabelled.len() <= FEW_BARE => {
                         _ = unlabelled.insert(secret)
                     }
-                    Standing::Alone | Standing::Embedded => {}
+                    Standing::Alone | Standing::Unlikely => {}
                 }
             }
         });

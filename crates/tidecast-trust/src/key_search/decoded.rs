@@ -12,11 +12,13 @@ pub(super) enum Decoded<'a> {
 /// How likely bare bytes are to be a key. The likeliest comes first.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Standing {
-    /// They follow a word such as `key`.
+    /// They follow a word such as `key`, and can be no name.
+    LabelledHex,
+    /// The same in base64.
     Labelled,
     Alone,
-    /// They touch other digits.
-    Embedded,
+    /// They touch other digits, or read like a name.
+    Unlikely,
 }
 
 pub(super) type Tell<'a> = &'a mut dyn FnMut(Decoded);

@@ -56,26 +56,32 @@ fn decode_passages(text: &[u8], alphabet: Alphabet, tell: Tell) {
         let around = if alphabet == Alphabet::Hex { 0 } else { WORDS_BEFORE_A_TAIL };
         let end = words.len().min(lines[lines.len() - 1] + 1 + around);
         let passage = &words[lines[0].saturating_sub(around.min(1))..end];
-        let all = alphabet.join(text, passage);
-        alphabet.decode(&all, tell);
+        let Guesses { all, of_usual_width, first_of_usual_width: first } =
+            alphabet.decode_guesses(text, passage, tell);
         for word in passage {
             alphabet.find_bare(&text[word.clone()], &text[..word.start], tell);
         }
-        let even = of_usual_width(text, passage);
-        let (joined, before) = (alphabet.join(text, &even), &text[..even[0].start]);
-        if joined != all {
-            alphabet.decode(&joined, tell);
-        }
-        if alphabet == Alphabet::Hex && even[0].len() < 2 * BARE_BYTES {
-            alphabet.find_bare(&all, before, tell);
-            alphabet.find_bare(&joined[..joined.len().min(2 * BARE_BYTES)], before, tell);
+        if alphabet == Alphabet::Hex && first.len() < 2 * BARE_BYTES {
+            let start = &of_usual_width[..of_usual_width.len().min(2 * BARE_BYTES)];
+            alphabet.find_bare(&all, &text[..first.start], tell);
+            alphabet.find_bare(start, &text[..first.start], tell);
         }
     }
 }
 
-/// Decodes a text that is known to be one passage.
-pub(super) fn decode_all(text: &[u8], alphabet: Alphabet, tell: Tell) {
-    alphabet.decode(&alphabet.join(text, &alphabet.words(text)), tell);
+/// Decodes a text that is known to be one passage of base64, so that its last line is its own.
+pub(super) fn decode_whole(text: &[u8], tell: Tell) {
+    let passage = Alphabet::Base64.words(text);
+    if !passage.is_empty() {
+        Alphabet::Base64.decode_guesses(text, &passage, tell);
+    }
+}
+
+/// The digits of a passage by each guess.
+struct Guesses {
+    all: Vec<u8>,
+    of_usual_width: Vec<u8>,
+    first_of_usual_width: Word,
 }
 
 /// The words of the width that has most of the digits, and the shorter one that ends them. They lose any marks that
@@ -190,6 +196,16 @@ impl Alphabet {
         digits
     }
 
+    fn decode_guesses(self, text: &[u8], passage: &[Word], tell: Tell) -> Guesses {
+        let lines = of_usual_width(text, passage);
+        let (all, of_usual_width) = (self.join(text, passage), self.join(text, &lines));
+        self.decode(&all, tell);
+        if of_usual_width != all {
+            self.decode(&of_usual_width, tell);
+        }
+        Guesses { all, of_usual_width, first_of_usual_width: lines[0].clone() }
+    }
+
     /// Decodes digits from each alignment.
     fn decode(self, digits: &[u8], tell: Tell) {
         let group = if self == Self::Hex { 2 } else { 4 };
@@ -231,7 +247,13 @@ impl Alphabet {
         if [width, 2 * width].contains(&word.len()) {
             let label = before[before.len().saturating_sub(LABEL_REACH)..].to_ascii_lowercase();
             let is_labelled = LABELS.iter().any(|it| label.windows(it.len()).any(|at| at == *it));
-            tell_at(0, if is_labelled { Standing::Labelled } else { Standing::Alone });
+            let standing = match is_labelled {
+                _ if self == Self::Base64 && is_a_name(&word[..width]) => Standing::Unlikely,
+                true if self == Self::Hex => Standing::LabelledHex,
+                true => Standing::Labelled,
+                false => Standing::Alone,
+            };
+            tell_at(0, standing);
         }
         // A key in hex may touch other digits, such as those of a name or a length in a pack.
         if self == Self::Hex && word.len() > width {
@@ -239,7 +261,7 @@ impl Alphabet {
             let near_the_end = last.saturating_sub(width).max(width + 1)..=last;
             (0..=last.min(width))
                 .chain(near_the_end)
-                .for_each(|at| tell_at(at, Standing::Embedded));
+                .for_each(|at| tell_at(at, Standing::Unlikely));
         }
     }
 }
@@ -253,6 +275,15 @@ static IS_BASE64: [bool; 256] = {
     }
     table
 };
+
+/// In 43 random digits of base64, about 17 are capitals, as many are small letters, and the kind changes about 27
+/// times. A program's names have far fewer of one or another.
+fn is_a_name(digits: &[u8]) -> bool {
+    let kind = |digit: &u8| [digit.is_ascii_uppercase(), digit.is_ascii_lowercase()];
+    let count = |nth: usize| digits.iter().filter(|digit| kind(digit)[nth]).count();
+    let changes = digits.windows(2).filter(|pair| kind(&pair[0]) != kind(&pair[1])).count();
+    count(0) < 4 || count(1) < 4 || changes < 14 || count(0) < 10 && changes < 19
+}
 
 fn has_0x(text: &[u8], word: &Word) -> bool {
     matches!(text[..word.start], [.., b'0' | b'\\', b'x' | b'X'])

@@ -1,9 +1,11 @@
 use aws_lc_rs::encoding::AsDer;
+use aws_lc_rs::rsa::KeySize;
 use aws_lc_rs::signature::{ECDSA_P256_SHA256_ASN1_SIGNING, EcdsaKeyPair, RsaKeyPair};
 use base64::Engine;
 use base64::engine::general_purpose::{STANDARD, URL_SAFE_NO_PAD};
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
+use x509_parser::der_parser::parse_der;
 
 use super::*;
 
@@ -67,7 +69,7 @@ fn ed25519(seed: &[u8; 32]) -> Vec<u8> {
 
 #[test]
 fn a_key_of_each_kind_is_found_however_its_lines_are_quoted() {
-    let rsa = RsaKeyPair::generate(aws_lc_rs::rsa::KeySize::Rsa2048).unwrap().as_der().unwrap();
+    let rsa = RsaKeyPair::generate(KeySize::Rsa2048).unwrap().as_der().unwrap();
     let [ed25519, p256] =
         forms::around_bare(&std::array::from_fn(|nth| 37u8.wrapping_mul(nth as u8 + 1)));
     for der in [rsa.as_ref(), &p256, &ed25519] {
@@ -95,8 +97,9 @@ fn a_key_keeps_its_short_last_line_when_another_follows() {
 
 #[test]
 fn bare_bytes_are_tried_as_keys_unless_they_are_one_of_many_hashes() {
-    let pair = EcdsaKeyPair::generate(&ECDSA_P256_SHA256_ASN1_SIGNING).unwrap();
-    let scalar = pair.private_key().as_be_bytes().unwrap().as_ref().to_vec();
+    let scalar = blake3::hash(b"a login service").as_bytes().to_vec();
+    let [_, der] = forms::around_bare(scalar.first_chunk().unwrap());
+    let pair = EcdsaKeyPair::from_pkcs8(&ECDSA_P256_SHA256_ASN1_SIGNING, &der).unwrap();
     let edwards = Ed25519KeyPair::from_seed_unchecked(&scalar).unwrap();
     let hashes = String::from_iter((0..99).map(|nth| format!("{}\n", blake3::hash(&[nth]))));
     let is_signed =
@@ -117,6 +120,57 @@ fn bare_bytes_are_tried_as_keys_unless_they_are_one_of_many_hashes() {
         assert!(is_signed(&text, &signature::ECDSA_P256_SHA256_ASN1, pair.public_key().as_ref()));
     }
     assert!(search(hashes.as_bytes()).signatures().is_empty());
+}
+
+/// The contents of a sequence's members.
+fn members(der: &[u8]) -> Vec<Vec<u8>> {
+    let sequence = parse_der(der).unwrap().1;
+    let members = sequence.as_sequence().unwrap().iter();
+    members.map(|it| it.as_slice().unwrap_or_default().to_vec()).collect()
+}
+
+#[test]
+fn a_jwk_of_each_kind_is_found_inside_a_string() {
+    let rsa = RsaKeyPair::generate(KeySize::Rsa2048).unwrap().as_der().unwrap();
+    let ec = EcdsaKeyPair::generate(&ECDSA_P256_SHA256_ASN1_SIGNING).unwrap();
+    let (point, ec) = (ec.public_key().as_ref(), ec.to_pkcs8v1().unwrap());
+    let ed = Ed25519KeyPair::from_seed_unchecked(&[7; 32]).unwrap().to_pkcs8v1().unwrap();
+    let ec_fields = [&members(ec.as_ref())[2][7..39], &point[1..33], &point[33..]].map(Vec::from);
+    for (der, names, values) in [
+        (rsa.as_ref(), "n e d p q dp dq qi", members(&members(rsa.as_ref())[2])[1..].to_vec()),
+        (ec.as_ref(), "d x y", ec_fields.to_vec()),
+        (ed.as_ref(), "d", vec![vec![7; 32]]),
+    ] {
+        let field = |(name, value)| format!("\"{name}\": \"{}\",\n", URL_SAFE_NO_PAD.encode(value));
+        let jwk =
+            format!("{{{}\"kty\": 1}}", String::from_iter(names.split(' ').zip(values).map(field)));
+        assert!(finds(der, format!("{{\"d\": 1, \"key\": {jwk:?}}}").as_bytes()), "{names}");
+    }
+}
+
+#[test]
+fn a_quoted_key_in_pem_is_found_before_a_longer_block() {
+    let pair = EcdsaKeyPair::generate(&ECDSA_P256_SHA256_ASN1_SIGNING).unwrap();
+    let der = pair.to_pkcs8v1().unwrap();
+    for (before, after) in QUOTES.into_iter().chain([("-", "\n"), ("--", "\n"), ("", "_")]) {
+        let block = |bytes: &[u8]| {
+            let lines = in_lines(&STANDARD.encode(bytes), 64, before, after);
+            format!("{before}-----BEGIN KEY-----{after}{lines}{before}-----END KEY-----{after}")
+        };
+        let text = block(der.as_ref()) + &block(&[9; 999]);
+        assert!(finds(der.as_ref(), text.as_bytes()), "{text}");
+    }
+}
+
+#[test]
+fn a_programs_long_names_are_not_tried_as_keys() {
+    let names = [
+        "ssl_context_use_private_key_from_the_file_",
+        "ReadPrivateKeyFromCertificateStorageBuffer",
+    ];
+    let text = String::from_iter(names.map(|name| format!("key = {name}A;\n")));
+    assert!(names.iter().all(|name| name.len() == 42));
+    assert!(search(text.as_bytes()).signatures().is_empty());
 }
 
 proptest! {

@@ -55,7 +55,10 @@ fn in_armour(bytes: &[u8], tell: Tell) {
         let block = &bytes[start..bytes.len().min(start + LONGEST_PEM)];
         let mut dashes = find_iter(block, "-----").skip(1);
         if let Some((open, close)) = dashes.next().zip(dashes.next()) {
-            digits::decode_all(&block[open..close], Alphabet::Base64, tell);
+            // It never has the digits for URLs, so those are a diff's or a list's marks.
+            let body =
+                block[open..close].iter().map(|it| if b"-_".contains(it) { b' ' } else { *it });
+            digits::decode_whole(&Vec::from_iter(body), tell);
         }
     }
 }

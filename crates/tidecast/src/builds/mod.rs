@@ -35,7 +35,7 @@ use self::upload::Uploader;
 use crate::meter::Meter;
 use crate::source::{Source, cant_write};
 use crate::stray_keys::Owner;
-use crate::titles::{is_taken, now};
+use crate::titles::now;
 use crate::{FleetOption, note};
 
 #[derive(Args)]
@@ -197,7 +197,7 @@ impl Publisher<'_> {
             let outcome =
                 uploader.upload((release.parts(), &index, &preview), basis, spool.path(), check);
             if let Some(error) = outcome.as_ref().err().filter(|_| !is_repeat) {
-                self.clear_up_after(error);
+                self.report_leftovers(error);
             }
             let (published, sent) = outcome?;
             if is_repeat {
@@ -223,20 +223,20 @@ impl Publisher<'_> {
         })
     }
 
-    /// Withdraws the parts of a new build that was refused. This fails, as it should, if any command has listed an index
-    /// since this one began. After any other failure they stay, so that the command need not send them again.
-    fn clear_up_after(&self, error: &anyhow::Error) {
+    /// The parts of a new build stay after a failure. To withdraw them would also defeat any other command that is
+    /// publishing the name, and bar an import of it.
+    fn report_leftovers(&self, error: &anyhow::Error) {
+        let has_fleet = error.is::<tidecast_builds::Error>()
+            || matches!(
+                error.downcast_ref(),
+                Some(admin::Error::Refused(_) | admin::Error::NotStored { .. })
+            );
         let name = self.name;
-        let is_refused = match error.downcast_ref() {
-            Some(admin::Error::Refused(_)) => true,
-            Some(admin::Error::NotStored { .. }) => false,
-            _ if error.is::<tidecast_builds::Error>() => true,
-            _ => return,
-        };
-        let titles = self.client.committed_titles(Some(name)).unwrap_or_default();
-        let is_unfinished = titles.iter().any(|title| !title.withdrawn)
-            && titles.iter().all(|title| title.name != *name);
-        if is_unfinished && !(is_refused && is_taken(&self.client.withdraw(name.clone()))) {
+        let titles = has_fleet.then(|| self.client.committed_titles(Some(name)).ok());
+        let titles = titles.flatten().unwrap_or_default();
+        if titles.iter().any(|title| !title.withdrawn)
+            && titles.iter().all(|title| title.name != *name)
+        {
             note!(
                 "The edges keep and hold what was sent of {name}, until you publish or withdraw it"
             );

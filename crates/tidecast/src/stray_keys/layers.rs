@@ -23,6 +23,8 @@ const LAYERS: u8 = 8;
 /// How many of those may be guesses. A false start of zlib can pass bytes through as they are, with the same false
 /// starts in them, so each further guess multiplies the time for some tables of numbers.
 const GUESSES: u8 = 3;
+/// Text is decoded from each alignment, and in several ways, so only a share of that counts as unpacked.
+const TEXT_DISCOUNT: u64 = 16;
 /// To start a decoder takes about as long as to search so many bytes.
 const COST_OF_A_START: u64 = 4 << 10;
 /// Pixels or samples can repeat a magic number. It is given up after so many false starts in one chunk.
@@ -110,7 +112,7 @@ impl Layer<'_> {
     fn search_chunk(self, search: &mut KeySearch, chunk: &Chunk, tries: &mut Vec<Tries>) {
         let may_go_deeper = |cost| self.depth < LAYERS && self.allowance.spend(cost);
         search.note(chunk.bytes, self.path, &mut |search, bytes| {
-            if may_go_deeper(bytes.len() as u64) {
+            if may_go_deeper(bytes.len() as u64 / TEXT_DISCOUNT) {
                 let inner = Layer { bytes: &bytes, depth: self.depth + 1, ..self };
                 let whole = Chunk { bytes, offset: 0, own: bytes.len() };
                 inner.search_chunk(search, &whole, &mut Vec::new());
