@@ -59,7 +59,7 @@ A count of the decoders by depth showed the real cause: 280,000 false starts of 
 - A shared library has many names of 43 letters near the word `key`, which is the length of 32 bytes in base64, and they could take all 32 places for bare keys. A word with too few capitals, small letters or changes between them is now taken for a name. One of nine or more short words still passes for random, so labelled hex now ranks above all base64.
 - With `-` as a digit for URLs, PEM in a diff that removes it could be missed, though 0.7 found it. Inside PEM it is no digit.
 - A quoted key lost its short last line if a certificate followed it, since a passage keeps only one. Each block of PEM now gets both guesses by itself. Quoted base64 with no dashes around it, and with other lines of its width close behind, can still be missed.
-- Text was charged in full for each alignment, so a file could be refused at a fifth of the stated bound. It is now charged a sixteenth.
+- Text was charged in full for each alignment, so a file could be refused at a fifth of the stated bound. It is now charged a sixteenth. That did not mend the tester's file, whose rows of `0` decode as base64 to sound deflate with no header. Forms with no header are now tried only on decoded text of up to 16 KiB.
 - The test of a quoted JWK undid the quotes itself. It now goes through the whole search.
 
 ## What no search can find

@@ -25,6 +25,9 @@ const LAYERS: u8 = 8;
 const GUESSES: u8 = 3;
 /// Text is decoded from each alignment, and in several ways, so only a share of that counts as unpacked.
 const TEXT_DISCOUNT: u64 = 16;
+/// Digits that repeat can decode to sound deflate from every alignment, and use up the allowance. So longer text than
+/// this is opened only by a magic number.
+const SHORT_TEXT: usize = 16 << 10;
 /// To start a decoder takes about as long as to search so many bytes.
 const COST_OF_A_START: u64 = 4 << 10;
 /// Pixels or samples can repeat a magic number. It is given up after so many false starts in one chunk.
@@ -50,6 +53,8 @@ struct Chunk<'a> {
     bytes: &'a [u8],
     offset: u64,
     own: usize,
+    /// Whether a stream with no magic number is tried at its first byte.
+    may_lack_header: bool,
 }
 
 /// What has come of one magic number's starts in a layer.
@@ -99,7 +104,8 @@ impl Layer<'_> {
             let outcome = rest.read_to_end(&mut bytes);
             let has_more = outcome.as_ref().is_ok_and(|length| *length as u64 == CHUNK_BYTES);
             let own = bytes.len() - if has_more { KeySearch::LONGEST } else { 0 };
-            self.search_chunk(search, &Chunk { bytes: &bytes, offset, own }, &mut tries);
+            let chunk = Chunk { bytes: &bytes, offset, own, may_lack_header: offset == 0 };
+            self.search_chunk(search, &chunk, &mut tries);
             if !has_more {
                 return outcome.map(drop);
             }
@@ -114,12 +120,17 @@ impl Layer<'_> {
         search.note(chunk.bytes, self.path, &mut |search, bytes| {
             if may_go_deeper(bytes.len() as u64 / TEXT_DISCOUNT) {
                 let inner = Layer { bytes: &bytes, depth: self.depth + 1, ..self };
-                let whole = Chunk { bytes, offset: 0, own: bytes.len() };
+                let whole = Chunk {
+                    bytes,
+                    offset: 0,
+                    own: bytes.len(),
+                    may_lack_header: bytes.len() <= SHORT_TEXT,
+                };
                 inner.search_chunk(search, &whole, &mut Vec::new());
             }
         });
         tries.iter_mut().for_each(|tries| tries.false_starts_in_chunk = 0);
-        let starts = unpack::starts(chunk.bytes, chunk.offset == 0 && self.guesses == 0);
+        let starts = unpack::starts(chunk.bytes, chunk.may_lack_header && self.guesses == 0);
         for Start { at, form, magic } in starts.into_iter().filter(|start| start.at < chunk.own) {
             tries.resize_with(tries.len().max(magic + 1), Tries::default);
             let start = chunk.offset + at as u64;
