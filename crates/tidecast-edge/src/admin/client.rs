@@ -6,10 +6,11 @@ mod downloads;
 mod feed;
 mod one_edge;
 
+mod titles;
+
 pub use consoles::Ban;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
@@ -34,8 +35,8 @@ use super::link::{
 };
 use super::maintenance::Locks;
 use super::protocol::{
-    Branches, Detail, Done, Excerpt, Failure, Given, Head, MAX_EXCERPT_BYTES, Network, Passed,
-    Prepared, Recognised, Report, Request, Studios, TimeOfDay, Titles, TrustedKeys,
+    Branches, Detail, Done, Failure, Given, Head, Network, Passed, Recognised, Report, Request,
+    Studios, TimeOfDay, Titles, TrustedKeys,
 };
 use super::roster::Roster;
 use super::{
@@ -245,27 +246,6 @@ impl Client {
         ))
     }
 
-    /// The bytes of an index or a preview, if the history keeps them. It may be withdrawn or lost.
-    pub fn kept_index(&self, title: &TitleStatus) -> Result<Option<Vec<u8>>, Error> {
-        let (name, length) = (title.name.clone(), title.bytes);
-        let Prepared { index, .. } = self.ask(Request::Prepare { name, length, channels: None })?;
-        Ok(index.map(Vec::from))
-    }
-
-    /// A range of a title that may still wait for the archive, a part at a time. Only the edge proves these bytes.
-    pub fn read_committed(
-        &self,
-        name: &Name,
-        range: Range<u64>,
-    ) -> impl Iterator<Item = Result<Vec<u8>, Error>> {
-        let end = range.end;
-        range.step_by(MAX_EXCERPT_BYTES as usize).map(move |start| {
-            let range = start..end.min(start + MAX_EXCERPT_BYTES);
-            self.ask(Request::Read { name: name.clone(), range })
-                .map(|Excerpt { bytes }| bytes.into())
-        })
-    }
-
     /// Publishes an object that one edge at least has, as after [`tidecast_store::import`].
     pub fn publish_held(
         &self,
@@ -401,17 +381,6 @@ impl Client {
             }
         };
         Ok(titles.into_iter().map(with_copies).collect())
-    }
-
-    /// Those of a title and its parts that no edge has a good copy of. Every edge is asked only if one has a doubt,
-    /// since that waits for those that are down.
-    pub fn lost_titles(&self, of: &Name) -> Result<Vec<Name>, Error> {
-        let lost = |titles: Vec<TitleStatus>| {
-            let own = titles.into_iter().filter(|title| title.name.whole() == of.as_str());
-            Vec::from_iter(own.filter(|title| title.lost && !title.withdrawn).map(|it| it.name))
-        };
-        let Report { titles, .. } = self.ask(Request::Figures {})?;
-        if lost(titles).is_empty() { Ok(Vec::new()) } else { self.list().map(lost) }
     }
 
     /// Every title, or one and its parts, with the changes that wait for the archive. Copies are not counted.
