@@ -379,7 +379,10 @@ impl DownloadState {
             }
             (Message::Own(Notice::TokenExpiring(left)), _) => self.token.expiring(now, left),
             (Message::Own(Notice::Wait(release)), None) => self.wait_for(now, release),
-            (Message::Own(Notice::Refused { reason, retry_after, edges }), _) => {
+            (Message::Own(Notice::Refused { reason, retry_after, edges, lacks_cpu }), transfer) => {
+                if let Some(transfer) = transfer.filter(|_| reason == Refusal::Congested) {
+                    transfer.links.edge_lacks_cpu = lacks_cpu == Some(true);
+                }
                 outbox.commands.push_back(Command::LearnEdges(edges));
                 self.refused(now, reason, retry_after.min(LONGEST_RETRY));
             }

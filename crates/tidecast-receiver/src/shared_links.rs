@@ -16,6 +16,8 @@ pub(crate) struct SharedLinks {
     pub part: LinkPart,
     /// Until when the edge has told the console to hold off.
     pub held_until: Time,
+    /// Whether that is for the edge's want of CPU. The links are then not to blame, and another edge may have time.
+    pub edge_lacks_cpu: bool,
     /// Until when a lower-effort class counts as starved.
     starved_until: Time,
     last_turn: Time,

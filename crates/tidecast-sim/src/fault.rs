@@ -78,6 +78,8 @@ pub enum Trouble {
     StrainEdge(usize),
     /// Every edge is so short of CPU that it sheds this share of its datagrams.
     SwampEdges(f64),
+    /// One edge is.
+    SwampEdge(usize, f64),
     /// An edge still hears its peers, but no console.
     StrandEdge(usize),
     /// Each edge's port takes only this many packets a second from consoles.

@@ -328,6 +328,9 @@ pub enum Notice {
         /// The fleet's other edges.
         #[n(2)]
         edges: Vec<SocketAddr>,
+        /// Set in a hold that is for the edge's want of CPU, while it knows of no jam on the console's links.
+        #[n(3)]
+        lacks_cpu: Option<bool>,
     },
     /// Replaces the sources of a channel that has been announced.
     #[n(7)]

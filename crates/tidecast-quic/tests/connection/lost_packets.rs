@@ -15,7 +15,12 @@ use crate::{ADDRESS, End, Flight, dialled};
 const COMPLAINT: Request = Request::Stalled(Duration::from_secs(6));
 
 pub fn busy() -> Notice {
-    Notice::Refused { reason: Refusal::Busy, retry_after: Duration::ZERO, edges: Vec::new() }
+    Notice::Refused {
+        reason: Refusal::Busy,
+        retry_after: Duration::ZERO,
+        edges: Vec::new(),
+        lacks_cpu: None,
+    }
 }
 
 /// A console that has had its edge's side of the handshake after `round_trip`, that edge, and the time.

@@ -183,6 +183,7 @@ fn download(kinds: &[Kind], slowdown: u32) -> Outcome {
                     reason: Refusal::Overloaded,
                     retry_after: TICK,
                     edges: Vec::new(),
+                    lacks_cpu: None,
                 },
                 (Request::Relay(RelayRequest::Show { .. }), _) => {
                     Notice::Relay(RelayNotice::Accepted)

@@ -75,6 +75,8 @@ pub(crate) struct Connections {
     /// whether that time is up.
     narrow_after: Duration,
     is_narrow: bool,
+    /// Whether it has no data as its edge has no time. It keeps its place, and moves if another edge is open.
+    is_starved: bool,
 }
 
 /// A handshake under way.
@@ -138,6 +140,7 @@ impl Connections {
             // On a jammed link a whole crowd waits so long, and must not open its tunnels together.
             narrow_after: HOPELESS.mul_f64(1.0 + seed as f64 / u64::MAX as f64),
             is_narrow: false,
+            is_starved: false,
             last_turn: now,
         }
     }
@@ -339,11 +342,12 @@ impl Connections {
             || self.current.as_ref().is_some_and(|current| current.has_lost_tunnel);
         self.patience_ends = patience_ends.filter(|_| !silent);
         let is_suspended = download.is_suspended();
+        self.is_starved = held && download.is_starved_by_its_edge(now);
         (self.dialer.is_suspended, self.dialer.has_data) =
             (is_suspended && !silent, download.has_data(now));
         let need = match &mut self.current {
             None => (!download.token.is_awaited()).then_some(Need::Connection),
-            Some(current) if is_suspended => {
+            Some(current) if is_suspended || self.is_starved => {
                 // No large packet is due, so the lack of them says nothing of the path.
                 current.run = (0, now, 0);
                 Some(Need::Replacement)
@@ -352,6 +356,7 @@ impl Connections {
                 (!held && (silent || download.wants_another_edge(now))).then_some(Need::Replacement)
             }
         };
+        self.dialer.needs_invitation = self.is_starved;
         self.dialer.set_need(now, need);
         // Refusals share packets with blocks, so on such a path an edge may acknowledge and never answer.
         let is_mute = need == Some(Need::Replacement) && !silent;
@@ -368,6 +373,8 @@ impl Connections {
                 now - *heard < LONGEST_SILENCE && now - run.1 >= narrow_after
             });
         let wait = match need {
+            // Its holds say why it waits.
+            _ if self.is_starved => None,
             Some(Need::Replacement) if !silent && !is_suspended => Some(Wait::NoBlocks),
             _ => self.dialer.finding(now),
         };

@@ -12,7 +12,7 @@ impl Connections {
         if self.is_narrow && !doubts_udp {
             return Vec::from_iter(self.edge());
         }
-        if self.dialer.is_suspended && !doubts_udp {
+        if (self.dialer.is_suspended || self.is_starved) && !doubts_udp {
             return Vec::new();
         }
         let Some(edge) = self.settled_edge() else {

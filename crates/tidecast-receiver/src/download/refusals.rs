@@ -8,6 +8,7 @@ use tidecast_wire::time::Time;
 use super::{DownloadState, WORTH_TELLING};
 use crate::event::Event;
 use crate::outbox::{Command, Failure};
+use crate::stall::STALL;
 
 impl DownloadState {
     pub(super) fn refused(&mut self, now: Time, reason: Refusal, retry_after: Duration) {
@@ -31,7 +32,10 @@ impl DownloadState {
             Refusal::Congested => {
                 (self.congested_at, self.stall.untold_hold) = (now, Some(now + retry_after));
                 if let Some(transfer) = &mut self.transfer {
-                    transfer.breaker.blame_link();
+                    match transfer.links.edge_lacks_cpu {
+                        true => transfer.breaker.hear_edge(false),
+                        false => transfer.breaker.blame_link(),
+                    }
                     transfer.links.held_until = now + retry_after;
                 }
                 self.outbox.commands.push_back(Command::HoldOff(retry_after));
@@ -76,6 +80,14 @@ impl DownloadState {
             self.outbox.event(Event::Refused { reason: None, retry_after: None });
             self.stall.wait(now, Duration::ZERO);
         }
+    }
+
+    /// Whether its last hold was for want of CPU, and neither a channel nor a relay makes up for that edge.
+    pub(crate) fn is_starved_by_its_edge(&self, now: Time) -> bool {
+        let has_other_source = self.is_served_by_channels(now) || self.is_relayed(now);
+        let needs_edge = self.is_fetching_blocks() || self.waited(now) >= STALL;
+        let lacks_cpu = self.transfer.as_ref().is_some_and(|it| it.links.edge_lacks_cpu);
+        lacks_cpu && !self.finished && needs_edge && !has_other_source
     }
 
     pub(crate) fn hang_up(&mut self, retry_after: Duration) {

@@ -26,9 +26,8 @@ impl Transfer {
             return;
         }
         // Any layer would keep a collapsed link full.
-        if (self.breaker.suspects_link(now) || now < self.links.held_until)
-            && !self.routes.takes_layers()
-        {
+        let is_held = now < self.links.held_until && !self.links.edge_lacks_cpu;
+        if (self.breaker.suspects_link(now) || is_held) && !self.routes.takes_layers() {
             return;
         }
         let Some(switch) = self.routes.review(&reception, outbox) else { return };

@@ -60,8 +60,12 @@ fn offered(millis: u64) -> DownloadState {
 }
 
 fn refuse(download: &mut DownloadState, millis: u64, reason: Refusal) {
-    let refusal =
-        Notice::Refused { reason, retry_after: Duration::from_secs(2), edges: Vec::new() };
+    let refusal = Notice::Refused {
+        reason,
+        retry_after: Duration::from_secs(2),
+        edges: Vec::new(),
+        lacks_cpu: None,
+    };
     download.hear_edge(at(millis), Message::Own(refusal)).unwrap();
 }
 

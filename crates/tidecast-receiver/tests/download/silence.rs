@@ -236,7 +236,7 @@ fn a_console_that_has_no_room_to_wait_at_its_edge_counts_no_silence_until_the_ti
     let release = Release { at: 0, left: Duration::from_secs(600) };
     let mut console = Console::told(settings(), Notice::Wait(Some(release)));
     let (reason, retry_after) = (Refusal::NotReleased, Duration::from_secs(30));
-    let refusal = Notice::Refused { reason, retry_after, edges: Vec::new() };
+    let refusal = Notice::Refused { reason, retry_after, edges: Vec::new(), lacks_cpu: None };
     console.download.hear_edge(at(0), Message::Own(refusal)).unwrap();
     let is_pressed = [0..6000, 6000..36_000].map(|span| {
         console.run(span.clone(), mute);

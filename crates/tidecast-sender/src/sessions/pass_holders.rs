@@ -88,7 +88,7 @@ impl Messages {
 
     fn refuse(&mut self, reason: Refusal) {
         let (retry_after, edges) = Default::default();
-        self.add(&ToConsole::Own(Notice::Refused { reason, retry_after, edges }));
+        self.add(&ToConsole::Own(Notice::Refused { reason, retry_after, edges, lacks_cpu: None }));
     }
 }
 

@@ -102,7 +102,12 @@ pub(super) fn answer_complaint(waited: Duration, shared: &SharedState, tell: Tel
     if waited >= TOO_LONG {
         shared.stats.count_refusal(Refusal::Busy);
         let (reason, retry_after) = (Refusal::Busy, (waited / 3).clamp(PROMPT_REPORTS, HOLD));
-        tell(ToConsole::Own(Notice::Refused { reason, retry_after, edges: Vec::new() }));
+        tell(ToConsole::Own(Notice::Refused {
+            reason,
+            retry_after,
+            edges: Vec::new(),
+            lacks_cpu: None,
+        }));
     }
 }
 
@@ -158,7 +163,7 @@ impl Session {
             turn: Turn::default(),
             contact: Contact::new(now),
             told: Default::default(),
-            is_edge_short: is_edge_short(fleet_view, shared),
+            is_edge_short: is_edge_short(context),
             was_told_of_jam: false,
             told_advice: LinkAdvice::default(),
             is_owed_allowance: false,
@@ -335,7 +340,9 @@ impl Session {
 }
 
 /// Whether the edge itself, whatever its links allow, can't send the slowest line's rate to each console that fetches.
-fn is_edge_short(fleet_view: &FleetView, shared: &SharedState) -> bool {
+fn is_edge_short(Context { fleet_view, shared, strain, .. }: Context<'_>) -> bool {
     let slowest_line_bps = fleet_view.links.map.description().slowest_line_bps;
-    fleet_view.is_stuttering || shared.port.share_bps() < slowest_line_bps
+    strain == Strain::Swamped
+        || fleet_view.is_stuttering
+        || shared.port.share_bps() < slowest_line_bps
 }

@@ -55,6 +55,8 @@ pub(super) struct Contact {
     told: Time,
     /// Until when it has been told to hold off.
     held_until: Time,
+    /// Whether that is for want of CPU.
+    pub is_held_for_cpu: bool,
     is_called: bool,
 }
 
@@ -79,6 +81,7 @@ impl Contact {
             expected: CALM_REPORTS,
             told,
             held_until,
+            is_held_for_cpu: false,
             is_called,
         }
     }
@@ -152,7 +155,7 @@ impl Contact {
     }
 
     pub fn is_held_for_outage(&self, now: Time) -> bool {
-        self.is_held(now) && self.held_until > self.jammed_until
+        self.is_held(now) && self.held_until > self.jammed_until && !self.is_held_for_cpu
     }
 
     /// Whether it is being told to hold off just now.
@@ -334,12 +337,18 @@ pub(super) fn hold_off() -> Notice {
     refusal(Refusal::Congested, HOLD)
 }
 
+/// The same from a shard that has no time, which is no reason for a console to doubt its links.
+pub(super) fn hold_for_cpu() -> Notice {
+    let (reason, edges) = (Refusal::Congested, Vec::new());
+    Notice::Refused { reason, retry_after: HOLD, edges, lacks_cpu: Some(true) }
+}
+
 fn call() -> Notice {
     refusal(Refusal::Unheard, Duration::ZERO)
 }
 
 fn refusal(reason: Refusal, retry_after: Duration) -> Notice {
-    Notice::Refused { reason, retry_after, edges: Vec::new() }
+    Notice::Refused { reason, retry_after, edges: Vec::new(), lacks_cpu: None }
 }
 
 #[cfg(test)]

@@ -415,8 +415,10 @@ impl SessionTable {
         let retry_after = Duration::from_millis(self.rng.random_range(millis));
         let address = address_of(session_id, connections);
         let edges = if reason.is_final() { Vec::new() } else { edges(moment, address) };
-        connections
-            .tell(session_id, &ToConsole::Own(Notice::Refused { reason, retry_after, edges }));
+        connections.tell(
+            session_id,
+            &ToConsole::Own(Notice::Refused { reason, retry_after, edges, lacks_cpu: None }),
+        );
     }
 
     /// Does what is due, and returns when it next has something to do.

@@ -360,8 +360,12 @@ impl Service for TicketTable {
             let entry = self.entries[session_id].as_mut().expect("it has just been made");
             (entry.is_refused, entry.until) = (true, moment.now + FAREWELL);
             self.shared.stats.count_refusal(reason);
-            let refusal =
-                Notice::Refused { reason, retry_after: Duration::ZERO, edges: Vec::new() };
+            let refusal = Notice::Refused {
+                reason,
+                retry_after: Duration::ZERO,
+                edges: Vec::new(),
+                lacks_cpu: None,
+            };
             connections.tell(session_id, &ToConsole::Own(refusal));
         }
     }

@@ -132,6 +132,7 @@ impl World<'_> {
                 Trouble::SwampEdges(share) => {
                     edges.iter_mut().for_each(|edge| edge.ailments.shed = Some(*share))
                 }
+                Trouble::SwampEdge(edge, share) => edges[*edge].ailments.shed = Some(*share),
                 Trouble::StrandEdge(edge) => network.stranded.push(*edge),
                 Trouble::ThrottleEdges(rate) => network.throttle = Some(*rate),
                 Trouble::LagEdge(edge, lag) => edges[*edge].ailments.lag = *lag,

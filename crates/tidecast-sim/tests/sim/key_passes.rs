@@ -381,3 +381,32 @@ fn a_hash_list_of_many_pieces_comes_by_a_pass_while_the_dead_connection_lasts() 
     });
     assert!(orphans < usual + Duration::from_secs(5), "{orphans:?} against {usual:?}");
 }
+
+#[test]
+fn members_of_swamped_edges_return_to_their_channels_after_a_dip() {
+    let mode = Mode::Measured { until: Duration::from_secs(70) };
+    let dip = |console| Fault {
+        lasts: Duration::from_secs(4),
+        ..from(30, Trouble::Line(console, Change::Rate { factor: 0.03 }))
+    };
+    let faults = (0..CONSOLES).map(dip).chain([from(20, Trouble::SwampEdges(1.0))]).collect();
+    let dip = longest_dip(&Scenario { symmetric: true, mode, faults, ..calm() }, 50);
+    assert!(dip < 2, "{dip} s, from 16 s after the dip");
+}
+
+#[test]
+fn homes_on_unicast_leave_a_swamped_edge_about_as_soon_as_a_dead_one() {
+    let last = |trouble| {
+        let mode = Mode::Measured { until: Duration::from_secs(80) };
+        let faults = vec![from(10, trouble)];
+        let mut it = Scenario { length: 5_000_000, edges: 3, mode, faults, ..calm() };
+        it.customers.iter_mut().for_each(|home| home.multicast = false);
+        let took = run(&it, false).unwrap().took;
+        took.into_iter().map(|took| took.unwrap_or(Duration::MAX)).max().unwrap()
+    };
+    let dead = last(Trouble::KillEdges(vec![0], Disk::Kept));
+    for share in [0.5, 1.0] {
+        let swamped = last(Trouble::SwampEdge(0, share));
+        assert!(swamped < dead + Duration::from_secs(5), "{swamped:?} against {dead:?}");
+    }
+}

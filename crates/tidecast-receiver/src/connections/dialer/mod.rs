@@ -6,6 +6,7 @@
 //! to the edge that was dialled longest ago, so an edge that answers probes and is no use gets one
 //! turn, like a dead one. As probes may be filtered, some handshakes don't wait for an answer.
 
+mod tunnels;
 mod turn;
 
 use std::net::SocketAddr;
@@ -90,6 +91,8 @@ pub struct Dialer {
     pub has_data: bool,
     /// Whether its edge has no majority, and is keeping its connection.
     pub is_suspended: bool,
+    /// Whether it has a place to lose, and so shakes hands only with an edge that has said that it has room.
+    pub needs_invitation: bool,
     /// Whether it is a relay or a publisher.
     pub goes_first: bool,
     /// The last edge to say that it was full.
@@ -155,6 +158,7 @@ impl Dialer {
             doubts_fleet: false,
             has_data: false,
             is_suspended: false,
+            needs_invitation: false,
             goes_first: false,
             last_full: None,
             last_answer,
@@ -428,19 +432,6 @@ impl Dialer {
         None
     }
 
-    /// The edges to ask over HTTPS, in order. There are none until UDP has had its chance, unless
-    /// the console already `doubts_udp`.
-    pub fn edges_to_tunnel_to(&self, now: Time, doubts_udp: bool) -> Vec<SocketAddr> {
-        let is_due = self.search.as_ref().is_some_and(|it| doubts_udp && now >= it.asks_from);
-        // A frozen edge's system still takes connections, so one that has answered goes first.
-        let is_first =
-            |it: &&Search| it.invited.is_some_and(|at| now < at + PATIENCE + 2 * FIRST_GAP);
-        let first = self.search.as_ref().filter(is_first).and_then(|it| it.last_open);
-        let edges = self.edges.iter().map(|edge| edge.address);
-        let edges = edges.filter(|edge| doubts_udp || first.is_none_or(|first| first == *edge));
-        if is_due || self.has_failed(now) { edges.collect() } else { Vec::new() }
-    }
-
     /// Whether its search should have had a connection or a refusal by now.
     pub fn has_failed(&self, now: Time) -> bool {
         self.search.as_ref().is_some_and(|search| match (search.invited, search.need) {
@@ -449,19 +440,6 @@ impl Dialer {
             // Its own edge has already had its time.
             (None, Need::Replacement) => now >= search.asks_from + 2 * FIRST_GAP,
         })
-    }
-
-    /// A tunnel to an edge has opened. Returns whether a handshake is to go through it without
-    /// waiting for the answer to a probe. If it `is_own` edge, the old connection may answer first.
-    pub fn tunnelled(&mut self, now: Time, address: SocketAddr, is_own: bool) -> bool {
-        let (Some(index), Some(search)) = (self.edge(address), &mut self.search) else {
-            return false;
-        };
-        // The handshakes that went by UDP cost the fleet nothing.
-        let is_due = !self.is_queueing && !is_own;
-        (search.handshakes, search.last_handshake) = (u32::from(is_due), now);
-        self.edges[index].dialled = is_due.then_some(now);
-        is_due
     }
 
     /// An edge's certificate or version was not acceptable. Returns that once it is true of all.
@@ -479,12 +457,6 @@ impl Dialer {
             search.handshakes = search.handshakes.saturating_sub(1);
         }
         self.edges.iter().all(|edge| edge.rejected.is_some()).then_some(failure)
-    }
-
-    /// An edge's certificate was not acceptable over TCP. That fails no download, since it may be a
-    /// captive portal's, but the application is told.
-    pub fn distrust_tunnel(&mut self, address: SocketAddr) {
-        self.edge(address).into_iter().for_each(|index| self.edges[index].has_bad_tunnel = true);
     }
 
     pub fn has_rejected(&self, address: SocketAddr) -> bool {
@@ -560,6 +532,9 @@ impl Dialer {
         if let Some((_, index, ready)) = answered.min() {
             let gap = handshakes.checked_sub(1).map_or(Duration::ZERO, doubled);
             return Some((index, ready.max(last + gap.min(QUEUE_REST))));
+        }
+        if self.needs_invitation {
+            return None;
         }
         let can_ask_first = self.last_answer.is_some() && (self.doubts_fleet || self.has_data);
         let gap = match (need, handshakes) {

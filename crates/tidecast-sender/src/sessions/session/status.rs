@@ -86,10 +86,10 @@ impl Session {
     /// rest can wait for its next keys.
     pub(super) fn follow_links(
         &mut self,
-        Context { moment, shared, fleet_view, .. }: Context<'_>,
+        context @ Context { moment, shared, .. }: Context<'_>,
         tell: Tell<'_>,
     ) {
-        self.is_edge_short = is_edge_short(fleet_view, shared);
+        self.is_edge_short = is_edge_short(context);
         let channel_bps = self.progress.latest().0.channel_bps;
         let most_bps = if self.grants.is_member() { self.attachment.open_bps() } else { 0 };
         self.fetches.channel_bps = channel_bps.min(most_bps);

@@ -37,7 +37,12 @@ impl SessionTable {
             }
             _ => Vec::new(),
         };
-        let refusal = Notice::Refused { reason: Refusal::NoQuorum, retry_after: HOLD, edges };
+        let refusal = Notice::Refused {
+            reason: Refusal::NoQuorum,
+            retry_after: HOLD,
+            edges,
+            lacks_cpu: None,
+        };
         connections.tell(session_id, &ToConsole::Own(refusal));
     }
 

@@ -40,6 +40,7 @@ impl SessionTable {
                     reason: Refusal::NoQuorum,
                     retry_after: LOOK_EVERY,
                     edges: Vec::new(),
+                    lacks_cpu: None,
                 },
             };
             connections.tell(session_id, &ToConsole::Own(notice));

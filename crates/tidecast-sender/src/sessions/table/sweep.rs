@@ -16,7 +16,7 @@ use crate::channels::fitness::Fit;
 use crate::sessions::admission::{awaits_quorum_read, in_service, may_be_stale};
 use crate::sessions::connections::{Connections, SessionId, Tell};
 use crate::sessions::session::Context;
-use crate::sessions::silence::{Verdict, hold_off};
+use crate::sessions::silence::{Verdict, hold_for_cpu, hold_off};
 use crate::sessions::strain::Strain;
 use crate::sessions::waiter::Outlook;
 
@@ -268,7 +268,11 @@ impl SessionTable {
             Verdict::Nothing => {}
             Verdict::Hold => {
                 connections.expect_silence(session_id, now + HOLD);
-                connections.tell(session_id, &ToConsole::Own(hold_off()));
+                let contact = &mut session.contact;
+                let is_jammed = contact.is_link_jammed || now < contact.jammed_until;
+                contact.is_held_for_cpu = self.strain >= Strain::Full && !is_jammed;
+                let hold = if contact.is_held_for_cpu { hold_for_cpu() } else { hold_off() };
+                connections.tell(session_id, &ToConsole::Own(hold));
             }
             Verdict::Tell(notice) => connections.tell(session_id, &ToConsole::Own(notice)),
             Verdict::Close => {
