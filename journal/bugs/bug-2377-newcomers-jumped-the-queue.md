@@ -6,4 +6,4 @@ The waiting list ordered only the answers to probes, and a console's first act i
 
 A field in the hello would have spared that memory, but consoles of 0.7 would then either go on jumping the queue or be refused after their invitation. A console's probes and handshakes leave by one socket, so the address works for both versions.
 
-It has two costs. A free place can stand empty for a few seconds until a senior's turn comes. And each download of an install now queues for itself, where one could earlier take the place that the last had left. Tests: `a_free_place_goes_to_a_console_that_has_queued_and_not_to_one_that_shakes_hands_unasked` and `core/newcomers-jump-the-queue.py`.
+A free place can now stand empty for a few seconds until a senior's turn comes. The fix also caused [bug 2385](bug-2385-an-install-queued-for-each-download.md). Tests: `a_free_place_goes_to_a_console_that_has_queued_and_not_to_one_that_shakes_hands_unasked` and `core/newcomers-jump-the-queue.py`.

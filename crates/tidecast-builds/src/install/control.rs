@@ -252,7 +252,7 @@ impl InstallControl {
     /// build does a token that it is accepted with replace the earlier ones.
     pub(super) fn steer(&self, next: Download, is_own: bool) -> Download {
         self.change(|shared| {
-            let tokens = shared.tokens.for_another_title();
+            let tokens = shared.tokens.for_next_part();
             let next = next.sharing_tokens(&tokens);
             if is_own {
                 shared.tokens = tokens;

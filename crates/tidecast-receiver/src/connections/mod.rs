@@ -6,6 +6,7 @@ mod lookups;
 mod pass_holder;
 mod paths;
 mod retries;
+mod seniority;
 
 use std::net::SocketAddr;
 use std::ops::RangeInclusive;
@@ -77,6 +78,9 @@ pub(crate) struct Connections {
     is_narrow: bool,
     /// Whether it has no data as its edge has no time. It keeps its place, and moves if another edge is open.
     is_starved: bool,
+    /// Whether it has yet to dial, and when it or an earlier download of its title first queued.
+    is_new: bool,
+    first_queued: Option<Time>,
 }
 
 /// A handshake under way.
@@ -141,6 +145,8 @@ impl Connections {
             narrow_after: HOPELESS.mul_f64(1.0 + seed as f64 / u64::MAX as f64),
             is_narrow: false,
             is_starved: false,
+            is_new: true,
+            first_queued: None,
             last_turn: now,
         }
     }
@@ -305,6 +311,7 @@ impl Connections {
 
     /// Decides whether another edge is needed, and starts the handshakes and probes that are due.
     pub fn dial(&mut self, now: Time, download: &mut DownloadState) {
+        self.share_seniority(now, &download.token.tokens);
         self.retries.note_channels(download.channel_packets());
         self.line_delay = download.line().map_or(Duration::ZERO, handshake_delay);
         let pressed = download.is_pressed(now);

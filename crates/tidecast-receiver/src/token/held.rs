@@ -2,6 +2,7 @@
 
 use std::mem::discriminant;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
+use std::time::Duration;
 
 use tidecast_wire::grace::GraceProof;
 use tidecast_wire::ids::Name;
@@ -19,7 +20,19 @@ pub struct Tokens {
     held: Arc<Mutex<Vec<Held>>>,
     grace: Arc<Mutex<Grace>>,
     trials: Arc<Mutex<Vec<Trial>>>,
+    seniority: Arc<Mutex<Option<Seniority>>>,
 }
+
+/// What a title's downloads hand on in a full fleet, so that an install waits its turn only once.
+#[derive(Clone, Copy)]
+struct Seniority {
+    queued_since: Time,
+    /// When one of them last ran.
+    renewed: Time,
+}
+
+/// It is kept for this long between two downloads, in which an install may be reading its old build.
+const SENIORITY_KEPT: Duration = Duration::from_secs(600);
 
 type Trial = Weak<Mutex<Vec<Held>>>;
 
@@ -65,6 +78,11 @@ impl Tokens {
             held: Arc::new(Mutex::new(self.held().iter().map(untried).collect())),
             ..Self::default()
         }
+    }
+
+    /// The same for the next download of an install, which keeps its standing in a full fleet's queue.
+    pub fn for_next_part(&self) -> Self {
+        Self { seniority: self.seniority.clone(), ..self.for_another_title() }
     }
 
     /// Says whether the tokens' holder is part-way through the title, for an application that passes it on.
@@ -190,6 +208,17 @@ impl Tokens {
 
     pub(super) fn newest(&self, is_wanted: impl Fn(&Held) -> bool) -> Option<Held> {
         self.held().iter().rfind(|held| is_wanted(held)).cloned()
+    }
+
+    /// When the first of the title's recent downloads began to queue for a place, if any had to.
+    pub(crate) fn queued_since(&self, now: Time) -> Option<Time> {
+        let seniority = *self.seniority.lock().unwrap_or_else(PoisonError::into_inner);
+        seniority.filter(|it| now - it.renewed < SENIORITY_KEPT).map(|it| it.queued_since)
+    }
+
+    pub(crate) fn keep_seniority(&self, now: Time, queued_since: Time) {
+        let seniority = Some(Seniority { queued_since, renewed: now });
+        *self.seniority.lock().unwrap_or_else(PoisonError::into_inner) = seniority;
     }
 
     pub(crate) fn grace(&self) -> MutexGuard<'_, Grace> {

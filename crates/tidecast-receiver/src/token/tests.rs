@@ -328,3 +328,11 @@ fn a_wait_for_a_token_is_not_called_an_expiry_since_any_refusal_begins_one() {
     refuse(&mut token, NotEntitled);
     assert!(token.is_awaited() && !crate::Wait::Token.to_string().contains("expired"));
 }
+
+#[test]
+fn a_titles_standing_in_the_queue_outlasts_a_download_but_not_a_long_break() {
+    let (tokens, second) = (Tokens::new("a"), |seconds| Time(Duration::from_secs(seconds)));
+    tokens.for_next_part().keep_seniority(second(50), second(5));
+    assert_eq!([60, 700].map(|now| tokens.queued_since(second(now))), [Some(second(5)), None]);
+    assert_eq!(tokens.for_another_title().queued_since(second(60)), None);
+}

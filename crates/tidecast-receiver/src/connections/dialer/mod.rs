@@ -244,6 +244,11 @@ impl Dialer {
         Probe { has_data, is_suspended, has_turn: true, goes_first, knows_busy_links: true, waited }
     }
 
+    /// Since when it has queued. A new download may take that over from an earlier one.
+    pub fn queued_since(&mut self) -> &mut Option<Time> {
+        &mut self.turn.queued_since
+    }
+
     /// What to say in a probe that [`Self::dial`] has called for.
     pub fn probe(&mut self, now: Time) -> Probe {
         Probe { has_turn: !self.turn.ask_for_one(now), ..self.standing(now) }

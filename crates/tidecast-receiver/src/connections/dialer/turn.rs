@@ -15,7 +15,7 @@ const LATE_ANSWER: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(super) struct Turn {
-    queued_since: Option<Time>,
+    pub queued_since: Option<Time>,
     /// When it comes, and whether it is among those of consoles that have data.
     at: Time,
     is_with_data: bool,
