@@ -8,4 +8,6 @@ Such a hold closes the breaker, and the edge no longer withholds the status that
 
 The simulation showed a third way that no tester had seen. After a dip, four of twelve members took their slow channel for a cap on multicast and turned to unicast, because the swamped edge still said that it had some to spare. The hold then kept them from trying their channel again. A swamped shard now says that it has none, and this hold does not keep a console off its layers.
 
+Each script was played to a verdict once, on a busy machine. All 24 homes on unicast were complete at 45 s, where the tester had measured 31 s with that edge frozen. No member waited 10 s after a fade, but the worst waited 8.5 s, so that script stays among the known issues for now.
+
 We did not make a held console cheaper for its edge, so an edge that admission has filled can still stay swamped after a pause. Tests: `members_of_swamped_edges_return_to_their_channels_after_a_dip`, `homes_on_unicast_leave_a_swamped_edge_about_as_soon_as_a_dead_one`, `limits/members-of-a-swamped-edge-stay-off-their-channel-after-a-fade.py` and `limits/consoles-never-leave-a-swamped-edge-for-an-idle-one.py`.
