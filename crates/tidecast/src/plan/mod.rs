@@ -43,7 +43,7 @@ pub struct Plan {
     /// The title's size, such as 48GB
     #[arg(long)]
     size: Size,
-    /// How many consoles download it. Each link that has prefixes gets an equal share
+    /// How many consoles download it. Each link that has prefixes, or no link below it, gets an equal share
     #[arg(long, value_parser = clap::value_parser!(u32).range(1..))]
     consoles: u32,
     /// The time over which they arrive
