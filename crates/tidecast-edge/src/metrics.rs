@@ -15,6 +15,7 @@ use prometheus::{
 use tidecast_fleet::{ArchiveId, Fleet, State};
 use tidecast_sender::faults::Fault;
 use tidecast_store::Store;
+use tidecast_wire::refusal::Refusal;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
@@ -30,6 +31,9 @@ const MAX_CONNECTIONS: usize = 64;
 const CONNECTION_TIME: Duration = Duration::from_secs(5);
 /// The pause after `accept` fails, as it does when the process is out of descriptors.
 const ACCEPT_RETRY: Duration = Duration::from_millis(100);
+/// The reasons that alerts read. Their series begin at 0, or a rate would miss their first burst.
+const ALERTED_REFUSALS: [Refusal; 4] =
+    [Refusal::Overloaded, Refusal::BadToken, Refusal::TokenExpired, Refusal::TokenNotYetValid];
 
 /// Answers requests on `listener` for as long as the edge runs.
 pub async fn serve(
@@ -125,6 +129,9 @@ fn render(
         match kind {
             Counter if name == "refusals" => {
                 let counters = IntCounterVec::new(Opts::new("refusals_total", help), &["reason"])?;
+                for reason in ALERTED_REFUSALS {
+                    counters.with_label_values(&[format!("{reason:?}")]);
+                }
                 for (reason, count) in &report.stats.refusals_by_reason {
                     counters.with_label_values(&[reason]).inc_by(*count);
                 }
