@@ -12,4 +12,4 @@ We did not poll for the list, since at 1 Gbit/s each 200 ms is 25 MB.
 
 **Tests.** `history/publish-goes-on-to-a-revoked-edge.py`, and `history/studios-upload-goes-on-to-a-revoked-edge.py`, in which the publisher's folder knows nothing of the revocation.
 
-`a_named_admin_sends_nothing_to_an_edge_that_the_owner_has_revoked` had a race. It failed on any file named `data`, and the revoked edge made one of zeros when it read of the title in the archive ([bug 2322](bug-2322-revoked-edge-read-the-history.md)). It now waits until that edge has given up the archive, and compares bytes, on the good edges too.
+`a_named_admin_sends_nothing_to_an_edge_that_the_owner_has_revoked` had a race. It failed on any file named `data`, and the revoked edge made one of zeros when it read of the title in the archive ([bug 2322](bug-2322-revoked-edge-read-the-history.md)). It now waits until the good edges have the right bytes and that edge has given up the archive, and then forbids any such file as before. Our first replacement only compared the revoked edge's bytes, and a tester pointed out that this was less strict.

@@ -48,7 +48,7 @@ impl Import {
     pub fn run(self) -> Result<()> {
         let bundle = Bundle::open(&self.bundle)?;
         let (name, index) = (bundle.name(), &bundle.index);
-        let (published, now) = self.fleet.change(|client| {
+        let (published, now) = self.fleet.change_release(name, |client| {
             // The leader refuses the index if another command changes the build from here on.
             let standing = Standing::of(client, name)?;
             let keeps_withdrawal = !self.restore;

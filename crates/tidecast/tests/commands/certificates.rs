@@ -300,7 +300,7 @@ fn a_named_admin_sends_nothing_to_an_edge_that_the_owner_has_revoked() {
     // From then on it has no way to hear of the title.
     let log = || fs::read_to_string(work.path("fleet/edge-0/edge.log")).unwrap();
     wait_for("it to give up the archive", || log().contains("no longer uses the archive"));
-    assert!(!has_secret(0));
+    assert_eq!(work.tool("find", &["fleet/edge-0/data/objects", "-name", "data"]), "");
 }
 
 #[test]

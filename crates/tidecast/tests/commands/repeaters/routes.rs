@@ -96,8 +96,9 @@ fn a_console_below_a_link_with_no_multicast_outlives_the_repeaters_that_the_map_
             let status: serde_json::Value = serde_json::from_str(&status).unwrap();
             let links = status["links"].as_array().unwrap();
             let is_right = |it: &serde_json::Value| {
-                let crosses = it["copies_bps"] != 0;
-                it["repeated"] == 1 && it["relay_bps"] != 0 && crosses == (it["name"] == "town")
+                let [is_sent, crosses] =
+                    ["relay_bps", "copies_bps"].map(|rate| it[rate].as_u64().unwrap() > 0);
+                it["repeated"] == 1 && is_sent && crosses == (it["name"] == "town")
             };
             links.len() == 2 && links.iter().all(is_right)
         });
