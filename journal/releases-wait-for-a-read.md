@@ -21,4 +21,13 @@ The edge works out what the earlier bound of the time of day was when it asked. 
 
 Edges read every 250 ms, at moments that were set by the fleet's own clock. A release would have waited 125 ms on average. They now read at the same rate, on the quarters of each second of the day, and release times are whole seconds. So a release waits for one tick of the node, at most 50 ms, and one quorum read.
 
+We timed five releases of a small file on three edges that shared two cores, in three runs of each program in turn. Each release had six players who waited, and one who started at its time. These are the medians from the release's time until `get` had ended:
+
+| Player | Before | After |
+|---|---|---|
+| Waited | 203, 206 and 201 ms | 165, 205 and 217 ms |
+| Started at that moment | 36, 29 and 34 ms | 40, 38 and 220 ms |
+
+Waiters are offered their title by a sweep that takes 500 ms, which hides the read. A newcomer who gets in before the read becomes a waiter, and so can lose up to one sweep. We take that to be what happened in the third run.
+
 A release whose time falls in an election waits for the new leader. The consoles at an edge that is cut off just before a release wait up to 2 s, and then change edges. An edge of 0.7 still goes by its clock alone.

@@ -80,10 +80,9 @@ impl CallOffs {
     }
 }
 
-/// Whether a move that has come is neither undone nor set again for later.
+/// Whether a move that has come is not undone, and has no later one in its place, which would have called it off.
 fn stands(made: &Move, branch: &Branch, now: u64) -> bool {
-    branch.current(now) == Some(&made.build)
-        && branch.coming(now).is_none_or(|next| next.build != made.build)
+    branch.current(now) == Some(&made.build) && branch.coming(now).is_none()
 }
 
 fn since_1970(time: SystemTime) -> Duration {
@@ -132,10 +131,11 @@ mod tests {
 
     #[test]
     fn every_way_to_call_a_release_off_is_late_from_its_time_on() {
-        let changes: [fn(&mut Catalogue); 6] = [
+        let changes: [fn(&mut Catalogue); 7] = [
             |it| set_live(it, &["old"], None),
             |it| set_live(it, &["old", "new", "newer"], None),
             |it| set_live(it, &["old", "new"], Some(Move { build: name("new"), at: 2 * DUE })),
+            |it| set_live(it, &["old", "new"], Some(Move { build: name("fix"), at: 2 * DUE })),
             |it| it.branches.clear(),
             |it| new_build(it).withdrawn = true,
             |it| new_build(it).release_at = Some(2 * DUE),
