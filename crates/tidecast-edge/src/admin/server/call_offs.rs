@@ -3,7 +3,7 @@
 //! No edge makes a release that was called off before its time. An edge applies a change only once it is committed,
 //! so one that it has applied by then was in time.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
@@ -21,6 +21,8 @@ const SKEW: Duration = Duration::from_secs(1);
 #[derive(Default)]
 pub(super) struct CallOffs {
     catalogue: Arc<Catalogue>,
+    /// Each branch's last timed move, while it stands. A branch may cease to show it before it is undone.
+    made: BTreeMap<Name, Move>,
     late: VecDeque<TimedRelease>,
 }
 
@@ -67,13 +69,18 @@ impl CallOffs {
                 new.titles.get(name).is_some_and(|it| it.withdrawn || it.release_at > Some(now));
             is_off.then(|| TimedRelease { branch: None, title: name.clone(), at })
         });
-        let moves = old.branches.iter().filter_map(|(name, branch)| {
-            let next = branch.next.as_ref().filter(|next| next.at <= now)?;
-            // Players are refused a build that is put off, wherever its branch is.
-            let was_out = old.titles.get(&next.build).is_some_and(|it| it.release_at <= Some(now));
-            let is_off = !new.branches.get(name).is_some_and(|it| stands(next, it, now));
-            let (branch, title) = (Some(name.clone()), next.build.clone());
-            (was_out && is_off).then_some(TimedRelease { branch, title, at: next.at })
+        // Players are refused a build that is put off, wherever its branch is.
+        let is_out = |build| old.titles.get(build).is_some_and(|it| it.release_at <= Some(now));
+        let made = old.branches.iter().filter_map(|(name, branch)| {
+            let next = branch.next.as_ref().filter(|it| it.at <= now && is_out(&it.build))?;
+            Some((name.clone(), next.clone()))
+        });
+        self.made.extend(made);
+        let is_off = |name: &Name, made: &mut Move| {
+            !new.branches.get(name).is_some_and(|it| stands(made, it, now))
+        };
+        let moves = self.made.extract_if(.., is_off).map(|(name, Move { build, at })| {
+            TimedRelease { branch: Some(name), title: build, at }
         });
         self.late.extend(releases.chain(moves));
         self.late.drain(..self.late.len().saturating_sub(MOST_KEPT));
@@ -143,6 +150,17 @@ mod tests {
         for change in changes {
             assert_eq!([DUE - 1, DUE].map(|now| late_after(change, now)), [0, 1]);
         }
+    }
+
+    #[test]
+    fn a_move_is_late_to_be_replaced_even_if_it_is_first_written_down_as_made() {
+        let (mut call_offs, mut catalogue) = (CallOffs::default(), scheduled());
+        call_offs.follow(catalogue.clone().into(), 0);
+        for next in [None, Some(Move { build: name("fix"), at: 2 * DUE })] {
+            set_live(&mut catalogue, &["old", "new"], next);
+            call_offs.follow(catalogue.clone().into(), DUE);
+        }
+        assert_eq!(call_offs.late.len(), 1);
     }
 
     #[test]
