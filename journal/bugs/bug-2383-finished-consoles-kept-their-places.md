@@ -7,3 +7,5 @@ A swamped shard sheds a console's last report and its close unread. Those that h
 We did not give a silent console's place to whoever waits, which the tester proposed. When a cut ends, a full edge's own members probe it before they are heard, and they would push each other out.
 
 If the network fails during an overload and stays down, its consoles now need new handshakes. Tests: `a_crowd_that_left_unheard_during_an_overload_is_not_kept_as_in_an_outage` and `limits/consoles-that-finished-keep-their-places-after-an-overload.py`.
+
+The script still fails at times, so it is among the known issues. It passed twice, and then failed twice on a later build and an idle machine, with 254 and 2,328 of 3,512 newcomers late. The edge had given back all but 16 of its 6,000 places by then, so something else holds the newcomers up. That was not traced. The few that remain may pass for deaf, and so for a jammed link.
