@@ -173,6 +173,8 @@ Where an entry cites *the study*, it means a one-off trial of 0.6 that led to th
 | [Addresses as a feed](address-feed.md) | How do edges know the links of ten million prefixes that change all day? |
 | [The feed by terms](feed-by-terms.md) | Which version of the feed stands after a crash, a pause or a lost disk? |
 | [Releases wait for a read](releases-wait-for-a-read.md) | When may an edge make a timed release? |
+| [Titles that can't return or be hidden](titles-that-cannot-return-or-be-hidden.md) | Which lost titles stay lost, and what can a studio still detect? |
+| [What forks can't order](what-forks-cannot-order.md) | Which wrong answers after a fork have no fix? |
 | [Outlasting the archive's site](outlasting-the-archives-site.md) | When can a fleet take a restarted edge back without its archive? |
 | [Snapshots](snapshots.md) | How does an edge learn that its machine was restored or cloned? |
 | [Simulating the fleet](simulating-the-fleet.md) | What did the seeds find, and what became of the old fault tests? |

@@ -642,3 +642,87 @@ Each entry says how a bug showed, what caused it, what was tried and what the fi
 | [2021](bug-2021-gateway-cut-the-response-to-a-renewed-token.md) | A gateway cut the response whose request had renewed its token |
 | [2022](bug-2022-woken-edge-served-banned-downloads.md) | An edge that woke from a pause served banned downloads |
 | [2023](bug-2023-retries-grew-with-the-fleet.md) | A console's retries grew with the size of the fleet |
+| [2100](bug-2100-late-sender-passed-for-slow-wifi.md) | A sender's pause passed for slow Wi-Fi |
+| [2101](bug-2101-failed-sync-lost-a-save.md) | A failed sync of the journal lost a save |
+| [2102](bug-2102-own-storage-resumed-with-other-blocks.md) | A program's own storage resumed with another provider's blocks |
+| [2103](bug-2103-unreadable-mark.md) | An unreadable mark stopped every preload |
+| [2104](bug-2104-put-back-blamed-the-disk.md) | `put-back` blamed the disk for a pack that was just copied |
+| [2105](bug-2105-linked-preload-was-emptied.md) | An update emptied the preload of a linked copy |
+| [2106](bug-2106-gateway-was-silent-after-its-head.md) | A gateway was silent for 30 s after a response's head |
+| [2200](bug-2200-failed-feed-wiped-later-changes.md) | A whole feed that failed wiped every later change |
+| [2201](bug-2201-late-update-undid-a-newer-one.md) | A retried or woken update of the feed undid a newer one |
+| [2203](bug-2203-one-lost-disk-lost-changes.md) | One lost disk lost changes of the feed |
+| [2204](bug-2204-feed-on-troubled-disks.md) | The feed on hanging, full and new disks |
+| [2209](bug-2209-lost-feed-went-unnoticed.md) | Nothing said that the fleet had lost its feed |
+| [2210](bug-2210-damaged-file-lost-waiting-bans.md) | One damaged bit lost the bans that waited for the archive |
+| [2211](bug-2211-returning-studio-got-a-rivals-titles.md) | A studio that returned got the titles that an admin had published for its rival |
+| [2213](bug-2213-new-feed-beside-0-7.md) | The new feed beside edges of 0.7 |
+| [2230](bug-2230-import-let-a-token-key-out.md) | `import` let out the key that signs the fleet's tokens |
+| [2231](bug-2231-keys-in-usual-text-were-published.md) | Keys in usual base64, hex and quoted PEM were published |
+| [2232](bug-2232-keys-in-lzma-and-inner-streams-were-published.md) | Keys in LZMA with other settings, and deep in inner streams, were published |
+| [2233](bug-2233-small-file-held-the-search.md) | A small file could hold the search for keys for hours |
+| [2234](bug-2234-half-written-file-spent-its-name.md) | Half of a file was published, and spent its name |
+| [2235](bug-2235-studio-detected-and-took-anothers-product.md) | A studio detected another's build, and took its product |
+| [2236](bug-2236-wrong-download-blocked-later-publishes.md) | One wrong download blocked every later publish |
+| [2237](bug-2237-changed-base-spoiled-a-patch.md) | A base folder that changed spoiled a patch for good |
+| [2238](bug-2238-refused-publish-left-its-titles.md) | A refused publish left its titles on the edges |
+| [2239](bug-2239-returning-build-overtook-its-own-patch.md) | A returning build overtook its own patch |
+| [2240](bug-2240-title-published-again-never-downloaded.md) | A title that another publisher brought back never downloaded |
+| [2241](bug-2241-cut-off-edge-refused-a-new-studio.md) | An edge that was cut off refused a new studio |
+| [2242](bug-2242-move-to-a-lost-build-was-silent.md) | A move to a lost build said nothing |
+| [2243](bug-2243-build-in-an-outage-got-no-patch.md) | A build that was published in an outage got no patch from the last |
+| [2244](bug-2244-slip-on-a-branch-gave-a-product-away.md) | `set-product` gave its product to a build that a branch had named by a slip |
+| [2270](bug-2270-another-users-record-deleted-saves.md) | Another user's record made an install delete saves |
+| [2271](bug-2271-a-mirror-spoke-for-an-edge.md) | A mirror's 403 was taken for a moved branch |
+| [2272](bug-2272-restored-export-released-a-withdrawn-build.md) | A restored export released a withdrawn build |
+| [2273](bug-2273-locks-on-folders.md) | Exports and spools locked folders |
+| [2274](bug-2274-import-undid-other-commands.md) | A repeated import undid a withdrawal or a release time |
+| [2275](bug-2275-export-thought-public-its-own.md) | An export thought only of itself in `public` |
+| [2276](bug-2276-refusals-had-several-lists-of-names.md) | Refusals were stored under some names and recalled under others |
+| [2277](bug-2277-sigpipe-from-the-mirror.md) | A reset connection to the mirror killed a C launcher |
+| [2278](bug-2278-pinned-install-took-the-mirrors-product.md) | A pinned install took the mirror's word for its product |
+| [2279](bug-2279-a-retry-repeated-the-failed-try.md) | A retry at the mirror repeated the try that had failed |
+| [2280](bug-2280-http-client-against-real-servers.md) | The HTTP client failed where curl did not |
+| [2281](bug-2281-providers-were-asked-one-at-a-time.md) | A launcher asked only one of its possible providers |
+| [2282](bug-2282-publishing-again-did-not-mend-an-export.md) | Publishing again did not mend an export |
+| [2283](bug-2283-old-folder-was-refused-in-an-outage.md) | A folder of 0.6 was refused in an outage |
+| [2284](bug-2284-guard-by-name-shut-out-a-preload.md) | A guard by name shut out a preload |
+| [2285](bug-2285-what-a-tester-found-in-the-fixes-of-exports.md) | What a tester found in the fixes of exports and refusals |
+| [2286](bug-2286-exports-and-refusals-of-0.7-were-not-read.md) | The branch files and stored refusals of 0.7 were not read |
+| [2320](bug-2320-cut-off-edge-made-a-called-off-release.md) | An edge that was cut off made a release that had been called off |
+| [2321](bug-2321-upload-went-on-to-a-revoked-edge.md) | An upload went on to an edge that had been revoked |
+| [2322](bug-2322-revoked-edge-read-the-history.md) | A revoked edge went on reading the history |
+| [2323](bug-2323-congested-link-raised-no-alert.md) | A congested link raised no alert |
+| [2324](bug-2324-full-fleet-raised-no-alert.md) | A full fleet raised no alert |
+| [2325](bug-2325-relays-copies-were-no-load.md) | The copies of relays and repeaters were shown wrongly |
+| [2327](bug-2327-five-wrong-answers-of-report-and-status.md) | Five wrong answers of `report` and `status` |
+| [2332](bug-2332-late-call-off-was-silent.md) | A call-off that came too late did not say so |
+| [2333](bug-2333-brief-downloads-were-no-load.md) | Brief downloads left a link's multicast at zero |
+| [2334](bug-2334-indexes-counted-in-status-and-prometheus.md) | Indexes still counted as downloads in `status` and Prometheus |
+| [2335](bug-2335-alerts-were-tested-on-made-up-series.md) | Some troubles had an alert and showed nowhere else |
+| [2336](bug-2336-two-double-counts-that-stay.md) | Two ways to count a download twice, which stay |
+| [2370](bug-2370-confined-edges-shared-their-cores.md) | The lab's confined edges shared their cores with the crowd |
+| [2371](bug-2371-a-pass-made-a-dead-edge-seem-alive.md) | A piece that came by a pass made a dead edge seem alive |
+| [2372](bug-2372-a-pass-never-went-by-https.md) | A pass never went by HTTPS |
+| [2373](bug-2373-a-pass-died-with-one-of-two-branches.md) | A pass died with one of its token's two branches |
+| [2374](bug-2374-a-holder-lost-its-channel-at-a-part.md) | A pass holder lost its channel when it moved to a part |
+| [2375](bug-2375-a-token-renewed-in-an-outage.md) | A token that was renewed during an outage cost the console its place |
+| [2376](bug-2376-a-gateways-renewal-queued-behind-other-titles.md) | A gateway's renewal queued behind other titles |
+| [2377](bug-2377-newcomers-jumped-the-queue.md) | Newcomers took the places that the queue waited for |
+| [2378](bug-2378-relays-and-publishers-queued-behind-consoles.md) | Relays' fills and publishers queued behind consoles |
+| [2379](bug-2379-an-idle-fleet-called-itself-full.md) | An idle fleet called itself full after a cut, and so barred the mirror |
+| [2380](bug-2380-a-waiter-was-told-that-the-edge-was-down.md) | A console with no room to wait was told that its edge was down |
+| [2381](bug-2381-a-dead-edges-members-were-put-off-their-channels.md) | A dead edge's members were put off their channels by the edge that took them |
+| [2382](bug-2382-a-stutter-sent-every-console-away.md) | A sender that stuttered for 2 s sent all of its consoles away |
+| [2383](bug-2383-finished-consoles-kept-their-places.md) | Consoles that finished at a swamped edge kept their places for 80 s |
+| [2384](bug-2384-a-hold-did-not-state-its-cause.md) | A hold for want of CPU passed for a jammed link |
+| [2385](bug-2385-an-install-queued-for-each-download.md) | An install queued again for each of its downloads |
+| [2410](bug-2410-seeding-undoes-a-later-rollback.md) | An older move of a branch undid a later rollback at a seeding |
+| [2411](bug-2411-ban-that-returns-twice.md) | A ban that returned twice undid the changes that had come after it |
+| [2412](bug-2412-seeding-drops-the-folders-bans.md) | Seeding from an edge dropped the bans that only the folder had |
+| [2413](bug-2413-ban-misses-a-subject-with-a-leading-space.md) | A ban missed a platform's subject that started with a space |
+| [2414](bug-2414-renewal-after-a-restore.md) | A renewal after a restore gave a certificate that was revoked already |
+| [2415](bug-2415-repeated-replacement.md) | `replace-edge`, run again, shut out the new machine |
+| [2416](bug-2416-issue-studio-is-no-witness.md) | `issue-studio` neither showed a loss nor witnessed its own change |
+| [2417](bug-2417-dry-run-of-a-waiting-map.md) | A dry run said that a map which waited for the archive was in effect |
+| [2418](bug-2418-superseded-by-an-expired-certificate.md) | `--superseded` revoked an edge's only good certificate |
