@@ -8,4 +8,4 @@ We did not give a silent console's place to whoever waits, which the tester prop
 
 If the network fails during an overload and stays down, its consoles now need new handshakes. Tests: `a_crowd_that_left_unheard_during_an_overload_is_not_kept_as_in_an_outage` and `limits/consoles-that-finished-keep-their-places-after-an-overload.py`.
 
-The script still fails at times, so it is among the known issues. It passed twice, and then failed twice on a later build and an idle machine, with 254 and 2,328 of 3,512 newcomers late. The edge had given back all but 16 of its 6,000 places by then, so something else holds the newcomers up. That was not traced. The few that remain may pass for deaf, and so for a jammed link.
+The script still fails at times, so it is among the known issues. It passed twice, and then failed twice on a later build and an idle machine, with 254 and 2,328 of 3,512 newcomers late. The edge had given back all but 16 of its 6,000 places by then, so something else holds the newcomers up. That was not traced. The earlier build passed once more on the idle machine, so the fix for bug 2384 may be the cause. We kept that fix, since its bugs were worse. The few that remain may pass for deaf, and so for a jammed link.
