@@ -28,4 +28,4 @@ So a timed test uses about a fifth of a core, and the load had been the machine'
 
 **The first whole run** took 21 minutes with warm builds, of which the timed part took 17. No test or script failed for want of cores. It failed on a format, a stale header, a metric that an alert lacked, and [bug 2106](bugs/bug-2106-gateway-was-silent-after-its-head.md), which the audit found.
 
-**Expected failures.** In that run, two known issues passed with their bug still in the program. With a hundred such scripts, most runs would fail so. Those that wait on real timers are therefore listed in `tests/plan.toml`, and may pass or give up, but not crash. The rest must fail, as must every known issue that 0.7 had. The list is by a script's length, over 20 s, since one run can't tell which are races. A second reader objected that a set-up which has rotted, or a bug that was mended, then goes unseen. That is true, so each is printed as having missed its race, and those lines need reading. Three scripts of `homes` and one of `limits` did so in the first run, and the three passed twice more. We did not trace what had mended them.
+**Expected failures.** In that run, two known issues passed with their bug still in the program. With a hundred such scripts, most runs would fail so. Those that wait on real timers are therefore listed in `tests/plan.toml`, and may pass or give up, but not crash. The rest must fail, as must the known issues that 0.7 had. One of those, on builds that return together, passed four times of four after the fix of bug 2243. It pauses a command at a moment that this may only have moved, so it is now listed as a race and not as mended. The list is by a script's length, over 20 s, since one run can't tell which are races. A second reader objected that a set-up which has rotted, or a bug that was mended, then goes unseen. That is true, so each is printed as having missed its race, and those lines need reading. Three scripts of `homes` and one of `limits` did so in the first run, and the three passed twice more. We did not trace what had mended them.

@@ -726,3 +726,4 @@ Each entry says how a bug showed, what caused it, what was tried and what the fi
 | [2416](bug-2416-issue-studio-is-no-witness.md) | `issue-studio` neither showed a loss nor witnessed its own change |
 | [2417](bug-2417-dry-run-of-a-waiting-map.md) | A dry run said that a map which waited for the archive was in effect |
 | [2418](bug-2418-superseded-by-an-expired-certificate.md) | `--superseded` revoked an edge's only good certificate |
+| [2107](bug-2107-rotten-block-was-found-after-the-head.md) | A gateway found a rotten block only after its response's head |

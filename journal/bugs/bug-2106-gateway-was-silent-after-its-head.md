@@ -8,4 +8,6 @@
 
 **Fix.** A response waits for a renewal only once it has sent a byte. Before that it is cut at once, and the client's next request gets 403. A cache's slice still waits, since a cache cuts its own client off if one fails.
 
+That cause was read, and a script then showed it. But the audit's title was small and stored, so its own failure was more likely [bug 2107](bug-2107-rotten-block-was-found-after-the-head.md), after which the same wait began.
+
 **Test.** `tests/regressions/tokens/gateway-is-silent-after-the-head-for-an-expired-token.py`.

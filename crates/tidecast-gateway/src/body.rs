@@ -214,20 +214,29 @@ impl Writer {
 
     /// Waits until it has a byte to send, as a failure can be the response's status until then.
     pub async fn begin(&mut self, deadline: Instant, is_part: bool) -> Result<(), Problem> {
-        let start = self.rest[0].start;
+        let (start, mut has_rotted) = (self.rest[0].start, false);
+        let first_end =
+            self.rest[0].end.min((start + 1).next_multiple_of(self.layout.block_size() as u64));
         loop {
             let State { reader, hindrance, failure, .. } = self.state(is_part).await?;
             let lacks = |range: &Range<u64>| proven_until(&reader, range.start) < range.end;
             if let Some(problem) = failure.filter(|_| self.rest.iter().any(lacks)) {
                 return Err(problem);
-            } else if proven_until(&reader, start) > start {
-                break;
+            } else if let Some(reader) = reader.clone().filter(|it| it.proven_until(start) > start)
+            {
+                // Only a read shows that a stored block has not rotted since it was proven.
+                if !self.read(reader, start..first_end, 0).await?.is_empty() {
+                    break;
+                } else if Instant::now() >= deadline {
+                    return Err(hindrance.unwrap_or(Problem::NoFirstBlock));
+                }
+                has_rotted = !self.gateway.disk.is_late();
             } else if Instant::now() >= deadline {
                 let own = if reader.is_some() { Problem::NoFirstBlock } else { Problem::Opening };
                 let problem = hindrance.unwrap_or(own);
-                // Nothing in memory would be there for the next try.
+                // Nothing in memory would be there for the next try, but after rot that goes to the store again.
                 let is_in_memory = matches!(reader, Some(Reader::Memory(_)));
-                if (self.slice_due.is_some() || is_in_memory) && problem.is_delay() {
+                if (self.slice_due.is_some() || is_in_memory && !has_rotted) && problem.is_delay() {
                     break;
                 }
                 if !is_in_memory {

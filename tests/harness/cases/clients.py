@@ -1,12 +1,15 @@
 """What these scripts share: one real edge, builds and `get`."""
 
+import contextlib
 import os
 import re
 import shutil
+import socket
 import subprocess
+import time
 from pathlib import Path
 
-from harness import PROGRAM, need, say, sh
+from harness import PROGRAM, background, need, say, sh, wait_for
 from harness.folders import write
 from harness.lab import Lab
 
@@ -60,3 +63,20 @@ def leave(room):
     sh("rm -f disk/other; sync -f disk")
     disk = os.statvfs("disk")
     sh(f"fallocate -l {(disk.f_bavail * disk.f_frsize - room) // 4096 * 4096} disk/other; sync -f disk", check=False)
+
+
+def start_gateway():
+    background([PROGRAM, "gateway", "--profile", "fleet/console.toml", "--store", "store"], "gateway.log")
+    wait_for(lambda: sh("curl -s -m 1 http://127.0.0.1:4480/", check=False), 15, "the gateway to start")
+
+
+def await_first_byte(token):
+    """Asks the gateway for `pack`. Returns the status line, and the seconds until a byte of the body or the end."""
+    asked, answer = time.time(), b""
+    with socket.create_connection(("127.0.0.1", 4480), timeout=90) as client:
+        client.sendall(f"GET /pack HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer {token}\r\n\r\n".encode())
+        with contextlib.suppress(ConnectionResetError):
+            while not answer.partition(b"\r\n\r\n")[2] and (data := client.recv(65536)):
+                answer += data
+    need(answer, "there was no answer")
+    return answer.splitlines()[0].decode(), time.time() - asked
